@@ -106,7 +106,8 @@ PageBuffer PageBuffer::share_range(std::size_t offset, std::size_t byte_count) {
     owner->is_recycled_ = is_recycled_;
     owner_ = owner;
   }
-  PageBuffer range = share_whole();
+  PageBuffer range;
+  range.owner_ = owner_;
   range.bytes_ = bytes_.subspan(offset, byte_count);
   return range;
 }
@@ -116,13 +117,6 @@ PageBuffer PageBuffer::create_view(std::shared_ptr<const PageBuffer> owner) {
   view.bytes_ = owner->bytes_;
   view.owner_ = std::move(owner);
   return view;
-}
-
-PageBuffer PageBuffer::share_whole() const {
-  PageBuffer whole;
-  whole.owner_ = owner_;
-  if (owner_) whole.bytes_ = owner_->bytes_;
-  return whole;
 }
 
 SharedBytes read_into_pages(std::size_t max_bytes,

@@ -48,8 +48,6 @@ class PageBuffer {
   /// Returns a part of this buffer, which keeps all of its memory allocated. Only a part that is
   /// the whole buffer has its alignment and its zeros. Other threads may call data() and size().
   PageBuffer share_range(std::size_t offset, std::size_t byte_count);
-  /// Returns the buffer of which this one is a range, or an empty one.
-  PageBuffer share_whole() const;
   /// Returns a range that is all of owner.
   static PageBuffer create_view(std::shared_ptr<const PageBuffer> owner);
 

@@ -1,6 +1,7 @@
 // A complete block in memory.
 #pragma once
 
+#include <mutex>
 #include <optional>
 
 #include "base/arithmetic.h"
@@ -17,23 +18,57 @@ constexpr std::size_t get_chunk_count(std::size_t transaction_count) {
   return divide_rounding_up(transaction_count, kChunkTransactionCount);
 }
 
+/// The transactions of a body that refers to other memory, usually the pool's, instead of having a
+/// copy. journal/scattered-blocks.md has the reasons.
+struct ScatteredList {
+  std::vector<std::shared_ptr<const void>> owners;
+  /// The first byte of each transaction.
+  SharedArray<const std::uint8_t*> addresses;
+  /// The contiguous list in which a segment was decoded, until that memory is reused.
+  std::weak_ptr<const std::uint8_t> decoded_list;
+  /// For BlockBody::get_list.
+  mutable std::mutex copy_mutex;
+  mutable PageBuffer copy;
+};
+
 /// A hashed transaction list. The same bytes are the publish request, the erasure-coded object and
-/// the stored contents, so no stage copies them.
+/// the stored contents, so no stage copies them. Only received segments, and the block that they
+/// form, have a scattered_list instead.
 struct BlockBody {
-  /// Starts with the transaction list; zeros follow up to a page boundary.
+  static constexpr std::size_t kListPartBytes = 4 << 20;
+
+  /// Starts with the transaction list; zeros follow up to a page boundary. Empty if scattered_list
+  /// is set.
   PageBuffer buffer;
   /// The offset of each transaction's length prefix, followed by the size of the list.
   std::vector<std::uint32_t> offsets{0};
   SharedArray<Hash> transaction_ids;
   std::vector<Hash> chunk_roots;
+  std::shared_ptr<const ScatteredList> scattered_list;
+  /// Empty, or for each transaction 0 or a sequence number that it has had in the pool log.
+  SharedArray<std::uint64_t> log_sequences;
 
   std::size_t get_transaction_count() const { return offsets.size() - 1; }
-  ByteSpan get_list() const { return {buffer.data(), offsets.back()}; }
+  std::size_t get_list_bytes() const { return offsets.back(); }
   ByteSpan get_transaction(std::size_t index) const {
-    return {buffer.data() + offsets[index] + kLengthPrefixBytes,
-            buffer.data() + offsets[index + 1]};
+    const std::size_t offset = offsets[index] + kLengthPrefixBytes;
+    return {scattered_list ? scattered_list->addresses[index] : buffer.data() + offset,
+            offsets[index + 1] - offset};
   }
+  /// For a scattered list, the first call makes a copy that lasts as long as the body, and may
+  /// throw std::bad_alloc. The functions below avoid that.
+  ByteSpan get_list() const;
+  /// Fills output with the list's bytes from offset on.
+  void copy_list(std::size_t offset, MutableByteSpan output) const;
+  /// Passes on the list's bytes [begin, end). A scattered list comes in parts of kListPartBytes,
+  /// which have the alignment and the zeros of a PageBuffer and are valid during the call.
+  void visit_list(std::size_t begin, std::size_t end,
+                  const std::function<void(ByteSpan)>& visit_part) const;
 };
+
+/// Returns recycled memory for a range of a list. It has the range's offset within a page, so that
+/// its whole pages can be written directly.
+PageBuffer allocate_list_range(std::size_t list_offset, std::size_t byte_count);
 
 /// Invariant: body matches the header's count, byte total and root.
 struct Block : SignedHeader {

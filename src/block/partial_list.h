@@ -13,7 +13,7 @@ struct PartialList {
   SharedBytes list;
   /// Sorted and disjoint.
   std::vector<ByteRange> missing_ranges;
-  /// Only its offsets and IDs may be read. The ID of a missing transaction is zero.
+  /// Only its offsets, IDs and log sequences may be read. Those of a missing transaction are zero.
   std::shared_ptr<const BlockBody> layout;
 };
 

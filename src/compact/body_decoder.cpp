@@ -1,6 +1,7 @@
 #include "compact/body_decoder.h"
 
 #include "compact/false_match.h"
+#include "compact/matched_body.h"
 
 namespace blockrelay {
 namespace {
@@ -73,6 +74,7 @@ std::shared_ptr<const PartialList> BodyDecoder::share_partial_list() {
     visit_set_bits(chunk.get_missing_mask(), [&](std::size_t index) { ids[index] = {}; });
     ids += chunk.get_transaction_count();
   }
+  layout->log_sequences = load_log_sequences(partial_block_);
   return std::make_shared<PartialList>(
       PartialList{{body, body->get_list()}, erased_ranges_, layout});
 }

@@ -24,7 +24,8 @@ class MatchChecker {
   std::size_t add_symbols(std::span<const IndexedSymbol> symbols);
   /// Includes false matches until add_symbols has returned 0.
   std::span<const PoolMatch> get_matches() const { return candidates_.matches; }
-  /// Call once, after add_symbols has returned 0.
+  /// Call each of these once, after add_symbols has returned 0.
+  RecycledVector<PoolMatch> take_matches() { return std::move(candidates_.matches); }
   MatchedTransactions take_transactions() { return std::move(matched_); }
   std::size_t count_false_matches() const;
 

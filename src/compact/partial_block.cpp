@@ -68,12 +68,16 @@ void PartialBlock::add_manifest(Manifest manifest) {
   manifest_ = std::move(manifest);
 }
 
-void PartialBlock::add_block_matches(const std::shared_ptr<const PoolSnapshot>& pool,
-                                     MatchedTransactions matches) {
+void PartialBlock::add_block_matches(const PoolSnapshot& whole_pool,
+                                     RecycledVector<PoolMatch> matches,
+                                     MatchedTransactions transactions) {
+  const auto pool = select_matched_segments(whole_pool, matches);
   std::vector<std::size_t> chunk_indexes(chunks_.size());
   std::iota(chunk_indexes.begin(), chunk_indexes.end(), 0);
-  if (slot_buffer_) return add_matches(chunk_indexes, pool, matches);
-  slot_buffer_ = std::make_shared<MatchedTransactions>(std::move(matches));
+  if (slot_buffer_) return add_matches(chunk_indexes, pool, transactions);
+  matches_ = std::move(matches);
+  matched_pool_ = pool;
+  slot_buffer_ = std::make_shared<MatchedTransactions>(std::move(transactions));
   has_contiguous_slots_ = true;
   for (const std::size_t index : chunk_indexes) attach_next_slots(index);
   add_matches(chunk_indexes, pool, *slot_buffer_);
@@ -81,6 +85,8 @@ void PartialBlock::add_block_matches(const std::shared_ptr<const PoolSnapshot>& 
 
 void PartialBlock::add_short_ids(std::span<const FetchedShortIds> replies,
                                  const std::shared_ptr<const PoolSnapshot>& pool) {
+  matches_.clear();
+  matched_pool_ = std::make_shared<PoolSnapshot>();
   std::vector<std::size_t> chunk_indexes;
   std::vector<std::uint64_t> short_ids;
   for (const FetchedShortIds& reply : replies) {

@@ -35,13 +35,20 @@ class PartialBlock {
   const Manifest* get_manifest() const { return manifest_ ? &*manifest_ : nullptr; }
   /// Returns the block indexes of the missing transactions, in ascending order.
   std::vector<std::uint32_t> list_missing_transactions() const;
+  /// Returns the entry of get_matched_pool that has supplied a present transaction, if it is known.
+  PoolMatch find_match(std::size_t index) const {
+    const ChunkMask& mask = chunks_[index / kChunkTransactionCount].get_matched_mask();
+    return !matches_.empty() && mask[index % kChunkTransactionCount] ? matches_[index]
+                                                                     : PoolMatch{};
+  }
+  const PoolSnapshot& get_matched_pool() const { return *matched_pool_; }
 
   /// chunk_roots come from read_chunk_roots, which has verified them.
   void add_chunk_roots(std::vector<Hash> chunk_roots) { chunk_roots_ = std::move(chunk_roots); }
   void add_manifest(Manifest manifest);
-  /// matches has one entry for each transaction of the block.
-  void add_block_matches(const std::shared_ptr<const PoolSnapshot>& pool,
-                         MatchedTransactions matches);
+  /// matches and transactions have one entry for each transaction of the block.
+  void add_block_matches(const PoolSnapshot& pool, RecycledVector<PoolMatch> matches,
+                         MatchedTransactions transactions);
   void add_short_ids(std::span<const FetchedShortIds> replies,
                      const std::shared_ptr<const PoolSnapshot>& pool);
   void add_reply(const FetchedTransactions& reply);
@@ -86,6 +93,9 @@ class PartialBlock {
   bool has_contiguous_slots_ = false;
   std::vector<Hash> chunk_roots_;
   std::optional<Manifest> manifest_;
+  /// The manifest's matches. Empty if fetched short IDs may have supplied other entries.
+  RecycledVector<PoolMatch> matches_;
+  std::shared_ptr<const PoolSnapshot> matched_pool_ = std::make_shared<PoolSnapshot>();
   std::vector<bool> is_chunk_changed_;
   /// Chunks for which a reply was refused by exceeds_memory_limit.
   std::vector<std::size_t> overflowed_chunks_;

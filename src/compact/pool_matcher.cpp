@@ -149,9 +149,9 @@ std::shared_ptr<const PoolSnapshot> select_matched_segments(const PoolSnapshot& 
   std::vector<std::uint8_t> is_matched(pool.size() + 1);
   for (const PoolMatch& match : matches)
     is_matched[std::min<std::size_t>(match.segment_index, pool.size())] = true;
-  auto segments = std::make_shared<PoolSnapshot>();
+  auto segments = std::make_shared<PoolSnapshot>(pool.size());
   for (std::size_t index = 0; index < pool.size(); ++index) {
-    if (is_matched[index]) segments->push_back(pool[index]);
+    if (is_matched[index]) (*segments)[index] = pool[index];
   }
   return segments;
 }

@@ -96,8 +96,8 @@ MatchCandidates match_pool(const PoolSnapshot& pool, const ShortIdFormat& format
                            std::span<const std::uint64_t> short_ids,
                            std::span<const std::uint32_t> lengths = {});
 
-/// Returns the segments of pool that own matches. A block that retained all of pool would keep the
-/// transactions of other blocks in memory after the ledger has removed them.
+/// Returns pool with only the segments that own matches; the others are empty. A block that
+/// retained all of pool would keep the transactions of other blocks in memory after their removal.
 std::shared_ptr<const PoolSnapshot> select_matched_segments(const PoolSnapshot& pool,
                                                             std::span<const PoolMatch> matches);
 

@@ -5,10 +5,15 @@
 #include "block/merkle.h"
 #include "compact/id_sample.h"
 #include "compact/match_checker.h"
+#include "compact/matched_body.h"
 #include "compact/segment_group.h"
 
 namespace blockrelay {
 namespace {
+
+/// A list refers to the pool only if it pins at most this multiple of its size. With a higher
+/// limit, successive blocks would keep the pool from compacting for longer.
+constexpr std::size_t kMaxPinnedBytesFactor = 4;
 
 /// Returns a lower bound, which lacks the false matches.
 std::size_t count_symbols_for_absent(const Manifest& manifest, std::span<const PoolMatch> matches) {
@@ -34,6 +39,7 @@ class PartialBlockReconstructor final : public Reconstructor {
   void check_matches(const StepInput& input);
   void decode_body(StepInput& input, bool has_kept_all, StepResult& result);
   void check_completion(StepResult& result);
+  void finish_segment(const SegmentGroup& group, StepResult& result);
 
   SignedHeader signed_header_;
   /// Absent while only the sample has arrived.
@@ -47,6 +53,7 @@ class PartialBlockReconstructor final : public Reconstructor {
   std::shared_ptr<const PoolSnapshot> checked_pool_;
   std::size_t unreported_false_match_count_ = 0;
   std::optional<BodyDecoder> body_decoder_;
+  SegmentArrays segment_arrays_;
 };
 
 StepResult PartialBlockReconstructor::run_step(StepInput input) {
@@ -77,6 +84,7 @@ StepResult PartialBlockReconstructor::run_step(StepInput input) {
   result.changes.verification.false_match_count += std::exchange(unreported_false_match_count_, 0);
   result.stream = stream_;
   check_completion(result);
+  if (result.block && input.segment.group) finish_segment(*input.segment.group, result);
   return result;
 }
 
@@ -116,16 +124,17 @@ void PartialBlockReconstructor::decode_manifest(StepInput& input) {
   const Manifest& manifest = *partial_block_->get_manifest();
   const ShortIdFormat& format = manifest.format;
   const std::shared_ptr<SegmentGroup>& group = input.segment.group;
-  SharedArray<Hash> ids = group ? group->share_ids(input.segment.first_index, signed_header_.header)
-                                : SharedArray<Hash>();
+  if (group)
+    segment_arrays_ = group->share_arrays(input.segment.first_index, signed_header_.header);
+  SharedArray<Hash> ids = std::move(segment_arrays_.ids);
   const auto scan_pool = [&] {
     return match_pool(*input.pool, format, manifest.short_ids, manifest.lengths);
   };
   if (!format.is_checked) {
-    const MatchCandidates candidates = scan_pool();
-    return partial_block_->add_block_matches(
-        select_matched_segments(*input.pool, candidates.matches),
-        load_matches(*input.pool, candidates.matches, std::move(ids)));
+    RecycledVector<PoolMatch> matches = scan_pool().matches;
+    MatchedTransactions transactions = load_matches(*input.pool, matches, std::move(ids));
+    return partial_block_->add_block_matches(*input.pool, std::move(matches),
+                                             std::move(transactions));
   }
   const auto index = group ? group->find_index(input.pool, format) : nullptr;
   stream_.has_check_symbols = true;
@@ -143,9 +152,8 @@ void PartialBlockReconstructor::check_matches(const StepInput& input) {
   if (!is_first_check && input.check_symbols.empty()) return;
   stream_.missing_check_count = checker_->add_symbols(input.check_symbols);
   if (stream_.missing_check_count == 0) {
-    partial_block_->add_block_matches(
-        select_matched_segments(*checked_pool_, checker_->get_matches()),
-        checker_->take_transactions());
+    partial_block_->add_block_matches(*checked_pool_, checker_->take_matches(),
+                                      checker_->take_transactions());
     unreported_false_match_count_ = checker_->count_false_matches();
     checker_.reset();
     checked_pool_.reset();
@@ -162,7 +170,7 @@ void PartialBlockReconstructor::decode_body(StepInput& input, bool has_kept_all,
   if (is_first_call) {
     const std::size_t list_bytes = signed_header_.header.get_list_bytes();
     body_decoder_.emplace(*partial_block_,
-                          group ? group->share_range(list_offset, list_bytes) : PageBuffer());
+                          group ? allocate_list_range(list_offset, list_bytes) : PageBuffer());
   }
   body_decoder_->update_erasures();
   // A segment is written once it is verified.
@@ -195,6 +203,15 @@ void PartialBlockReconstructor::check_completion(StepResult& result) {
     if (body_decoder_) result.block = body_decoder_->finish_block();
     if (!result.block) result.block = gather_verified_block(*partial_block_);
   }
+}
+
+void PartialBlockReconstructor::finish_segment(const SegmentGroup& group, StepResult& result) {
+  const std::shared_ptr<Block> segment =
+      scatter_segment(*partial_block_, result.block, kMaxPinnedBytesFactor * group.get_list_bytes(),
+                      std::move(segment_arrays_.addresses));
+  segment->body.log_sequences =
+      load_log_sequences(*partial_block_, std::move(segment_arrays_.log_sequences));
+  result.decoded_segment = std::exchange(result.block, segment);
 }
 
 }  // namespace

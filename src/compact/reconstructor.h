@@ -45,6 +45,8 @@ struct StepResult {
   StreamProgress stream;
   std::shared_ptr<const PartialList> partial_list;
   BlockPtr block;
+  /// Keeps the ScatteredList::decoded_list of block until the listener has returned.
+  BlockPtr decoded_segment;
   std::string invalid_reason;
   bool is_out_of_memory = false;
 };

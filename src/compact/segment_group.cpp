@@ -2,26 +2,25 @@
 
 namespace blockrelay {
 
-PageBuffer SegmentGroup::share_range(std::size_t list_offset, std::size_t byte_count) {
-  const std::lock_guard lock(list_mutex_);
-  if (list_.size() == 0) list_ = PageBuffer::allocate_recycled(list_bytes_);
-  return list_.share_range(list_offset, byte_count);
-}
-
-SharedArray<Hash> SegmentGroup::share_ids(std::size_t first_index, const Header& segment_header) {
+SegmentArrays SegmentGroup::share_arrays(std::size_t first_index, const Header& segment_header) {
   const std::size_t count = segment_header.transaction_count;
   const std::size_t begin = first_index, end = begin + count;
-  const std::lock_guard lock(list_mutex_);
-  if (ids_.empty()) {
-    // A faulty producer cannot make the array larger than the list, for which it is charged.
-    ids_.resize(std::min(get_id_capacity(count * list_bytes_ / segment_header.get_list_bytes()),
-                         list_bytes_ / sizeof(Hash)));
+  const std::lock_guard lock(array_mutex_);
+  if (arrays_.ids.empty()) {
+    // A faulty producer cannot make the IDs larger than the list, for which it is charged.
+    const std::size_t capacity =
+        std::min(get_id_capacity(count * list_bytes_ / segment_header.get_list_bytes()),
+                 list_bytes_ / sizeof(Hash));
+    arrays_ = {SharedArray<Hash>(capacity), SharedArray<const std::uint8_t*>(capacity),
+               SharedArray<std::uint64_t>(capacity)};
   }
   const auto next = id_range_ends_.lower_bound(end);
-  if (end > ids_.size() || (next != id_range_ends_.begin() && std::prev(next)->second > begin))
+  if (end > arrays_.ids.size() ||
+      (next != id_range_ends_.begin() && std::prev(next)->second > begin))
     return {};
   id_range_ends_.emplace(begin, end);
-  return ids_.share_range(begin, count);
+  return {arrays_.ids.share_range(begin, count), arrays_.addresses.share_range(begin, count),
+          arrays_.log_sequences.share_range(begin, count)};
 }
 
 std::shared_ptr<const ShortIdIndex> SegmentGroup::find_index(

@@ -9,22 +9,28 @@
 
 namespace blockrelay {
 
-/// Each segment is decoded at its final address, and the pool is hashed once for all of them.
+/// A segment's ranges of the arrays that have an element for each transaction of the list.
+struct SegmentArrays {
+  SharedArray<Hash> ids;
+  SharedArray<const std::uint8_t*> addresses;
+  SharedArray<std::uint64_t> log_sequences;
+};
+
+/// The segments fill the arrays of their block, and the pool is hashed once for all of them.
 /// The functions throw std::bad_alloc. Thread safety: any thread.
 class SegmentGroup {
  public:
-  /// Returns the length of the ID array for a list that probably has transaction_count.
+  /// Returns the length of the arrays for a list that probably has transaction_count.
   static std::size_t get_id_capacity(std::size_t transaction_count) {
     return std::min(kMaxTransactionCount, transaction_count + transaction_count / 8);
   }
 
   explicit SegmentGroup(std::size_t list_bytes) : list_bytes_(list_bytes) {}
 
-  /// The first call allocates the list. The ranges of different segments must be disjoint.
-  PageBuffer share_range(std::size_t list_offset, std::size_t byte_count);
-  /// Returns the segment's range of an array for the IDs of the whole list, whose length the first
-  /// call estimates. The result is empty if the range exceeds it or overlaps an earlier one.
-  SharedArray<Hash> share_ids(std::size_t first_index, const Header& segment_header);
+  std::size_t get_list_bytes() const { return list_bytes_; }
+  /// The first call estimates the arrays' length. The ranges are empty if they exceed it or overlap
+  /// earlier ones.
+  SegmentArrays share_arrays(std::size_t first_index, const Header& segment_header);
   /// The first call with a checked format indexes pool, and so does one whose pool has grown by an
   /// eighth, as it does with a competing block. Returns null if the index does not suit format.
   std::shared_ptr<const ShortIdIndex> find_index(const std::shared_ptr<const PoolSnapshot>& pool,
@@ -34,10 +40,9 @@ class SegmentGroup {
 
  private:
   const std::size_t list_bytes_;
-  std::mutex list_mutex_, index_mutex_, sample_mutex_;
-  PageBuffer list_;
-  SharedArray<Hash> ids_;
-  /// The end of each granted range of ids_, by its first index.
+  std::mutex array_mutex_, index_mutex_, sample_mutex_;
+  SegmentArrays arrays_;
+  /// The end of each granted range of arrays_, by its first index.
   std::map<std::size_t, std::size_t> id_range_ends_;
   std::shared_ptr<const ShortIdIndex> index_;
   std::optional<SampledIdSet> sampled_ids_;

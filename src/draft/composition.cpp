@@ -25,7 +25,14 @@ struct CopyTask {
   std::vector<CopiedSlice> slices;
 };
 
-void run_copy_task(const CopyTask& task, BlockBody& body) {
+/// Copies nothing if input is at output already.
+template <typename Value>
+void copy_unless_shared(const Value* input, std::size_t count, Value* output) {
+  if (input != output) std::copy_n(input, count, output);
+}
+
+/// Copies the addresses of the transactions to scattered_list if that is set, and else their bytes.
+void run_copy_task(const CopyTask& task, BlockBody& body, ScatteredList* scattered_list) {
   std::size_t index = task.first_index, offset = task.list_offset;
   std::size_t root_count = index / kChunkTransactionCount;
   const auto hash_chunks = [&](std::size_t end_chunk_index) {
@@ -44,11 +51,13 @@ void run_copy_task(const CopyTask& task, BlockBody& body) {
     }
     const std::size_t source_offset = source->offsets[begin];
     const std::size_t byte_count = source->offsets[end] - source_offset;
-    const std::uint8_t* const bytes = source->buffer.data() + source_offset;
-    if (bytes != body.buffer.data() + offset)
-      std::copy_n(bytes, byte_count, body.buffer.data() + offset);
-    if (&source->transaction_ids[begin] != &body.transaction_ids[index])
-      std::copy_n(&source->transaction_ids[begin], end - begin, &body.transaction_ids[index]);
+    if (scattered_list != nullptr) {
+      copy_unless_shared(&source->scattered_list->addresses[begin], end - begin,
+                         &scattered_list->addresses[index]);
+    } else {
+      source->copy_list(source_offset, body.buffer.get_span().subspan(offset, byte_count));
+    }
+    copy_unless_shared(&source->transaction_ids[begin], end - begin, &body.transaction_ids[index]);
     for (std::size_t source_index = begin; source_index < end; ++source_index) {
       body.offsets[++index] =
           static_cast<std::uint32_t>(offset + source->offsets[source_index + 1] - source_offset);
@@ -58,35 +67,41 @@ void run_copy_task(const CopyTask& task, BlockBody& body) {
   hash_chunks(get_chunk_count(index));
 }
 
-/// Returns the buffer of the slices if they fill it in their order, as the segments of a list do.
-/// No unfinished segment can then write to it. Otherwise the result is empty.
-PageBuffer find_filled_buffer(std::span<const CopyTask> tasks) {
-  if (tasks.back().slices.empty()) return {};
-  PageBuffer buffer = tasks.back().slices.back().source->buffer.share_whole();
-  const std::uint8_t* address = buffer.data();
-  for (const CopyTask& task : tasks) {
-    for (const auto& [source, begin, end] : task.slices) {
-      if (source->buffer.data() + source->offsets[begin] != address) return {};
-      address += source->offsets[end] - source->offsets[begin];
-    }
-  }
-  if (address != buffer.data() + buffer.size()) return {};
-  return buffer;
-}
-
-/// The same for the IDs of the slices, which need to fill only the start of their array.
-SharedArray<Hash> find_filled_ids(std::span<const CopyTask> tasks) {
-  if (tasks.back().slices.empty()) return {};
+/// Returns the array from which get_range takes the range of each source, if the slices fill its
+/// start in their order, as the segments of a list do. Otherwise the result is empty.
+template <typename Value>
+SharedArray<Value> find_filled_array(std::span<const CopyTask> tasks,
+                                     const SharedArray<Value>& (*get_range)(const BlockBody&)) {
   const CopiedSlice& last = tasks.back().slices.back();
-  SharedArray<Hash> ids = last.source->transaction_ids.share_range(0, last.end).share_prefix();
-  const Hash* address = ids.data();
+  SharedArray<Value> array = get_range(*last.source).share_range(0, last.end).share_prefix();
+  const Value* address = array.data();
   for (const CopyTask& task : tasks) {
     for (const auto& [source, begin, end] : task.slices) {
-      if (&source->transaction_ids[begin] != address) return {};
+      if (&get_range(*source)[begin] != address) return {};
       address += end - begin;
     }
   }
-  return ids;
+  return array;
+}
+
+/// Returns a list that owns the sources, if they are scattered and no larger than the result.
+/// Otherwise returns null.
+std::shared_ptr<ScatteredList> retain_scattered_sources(std::span<const CopyTask> tasks,
+                                                        std::size_t list_bytes) {
+  const auto list = std::make_shared<ScatteredList>();
+  std::size_t source_bytes = 0;
+  for (const CopyTask& task : tasks) {
+    for (const auto& [source, begin, end] : task.slices) {
+      if (!source->scattered_list) return nullptr;
+      if (!list->owners.empty() && list->owners.back() == source->scattered_list) continue;
+      if ((source_bytes += source->get_list_bytes()) > list_bytes) return nullptr;
+      list->owners.push_back(source->scattered_list);
+    }
+  }
+  if (list->owners.empty()) return nullptr;
+  list->addresses = find_filled_array<const std::uint8_t*>(
+      tasks, [](const BlockBody& source) -> auto& { return source.scattered_list->addresses; });
+  return list;
 }
 
 /// body has the first transactions of runs already. Its offsets tell how many.
@@ -117,13 +132,15 @@ void extend_by_runs(BlockBody& body, const TransactionSequence& sequence,
               kMaxBlockBytes);
   check_range("list_bytes", list_bytes, 0, max_list_bytes);
 
-  if (body.buffer.size() == 0) {
-    body.buffer = find_filled_buffer(tasks);
-    if (body.buffer.size() == 0) {
-      body.buffer = PageBuffer::allocate_recycled(list_bytes);
-    } else {
-      body.transaction_ids = find_filled_ids(tasks);
-    }
+  const std::shared_ptr<ScatteredList> scattered_list =
+      body.buffer.size() == 0 ? retain_scattered_sources(tasks, list_bytes) : nullptr;
+  if (scattered_list) {
+    scattered_list->addresses.resize(transaction_count);
+    body.scattered_list = scattered_list;
+    body.transaction_ids = find_filled_array<Hash>(
+        tasks, [](const BlockBody& source) -> auto& { return source.transaction_ids; });
+  } else if (body.buffer.size() == 0) {
+    body.buffer = PageBuffer::allocate_recycled(list_bytes);
   } else {
     body.buffer.grow_capacity(list_bytes, kMaxListBytes);
     body.buffer.clear_page_remainder(list_bytes);
@@ -131,8 +148,9 @@ void extend_by_runs(BlockBody& body, const TransactionSequence& sequence,
   body.offsets.resize(transaction_count + 1);
   body.transaction_ids.resize(transaction_count);
   body.chunk_roots.resize(get_chunk_count(transaction_count));
-  run_in_parallel(tasks.size(), list_bytes - tasks[0].list_offset,
-                  [&](std::size_t task_index) { run_copy_task(tasks[task_index], body); });
+  run_in_parallel(tasks.size(), list_bytes - tasks[0].list_offset, [&](std::size_t task_index) {
+    run_copy_task(tasks[task_index], body, scattered_list.get());
+  });
 }
 
 }  // namespace
@@ -147,7 +165,7 @@ void append_to_runs(std::vector<TransactionRun>& runs, std::size_t index) {
 void TransactionSequence::append_body(BodyPtr body) {
   if (body->get_transaction_count() == 0) return;
   first_indexes_.push_back(get_transaction_count() + body->get_transaction_count());
-  list_offsets_.push_back(get_list_bytes() + body->get_list().size());
+  list_offsets_.push_back(get_list_bytes() + body->get_list_bytes());
   bodies_.push_back(std::move(body));
 }
 
@@ -259,6 +277,7 @@ BlockBody concatenate_body(TransactionSequence draft, BlockBody remainder,
   const TransactionRun prefix_run{
       draft_run.count, static_cast<std::uint32_t>(check_range("prefix_count", prefix_count, 0,
                                                               remainder.get_transaction_count()))};
+  if (draft_run.count == 0) return remainder;
   draft.append_body(std::make_shared<BlockBody>(std::move(remainder)));
   const TransactionRun whole_run = draft.get_whole_run();
   if (prefix_count == 0) return compose_body(draft, {&whole_run, 1});

@@ -80,7 +80,7 @@ class PreparedBody {
 };
 
 /// Concatenates the runs of sequence, on several cores if they are large. The chunk roots derive
-/// from IDs that this node computed from the bytes. The segments of a whole list are not copied.
+/// from IDs that this node computed from the bytes. Received segments are not copied.
 /// Throws InputError if a run exceeds sequence, or the result exceeds max_list_bytes or a limit of
 /// a block.
 BlockBody compose_body(const TransactionSequence& sequence, std::span<const TransactionRun> runs,

@@ -27,8 +27,8 @@ struct SegmentSet {
   std::shared_ptr<SegmentGroup> group;
   /// Lasts as long as group, whose index refers to the parts of other drafts.
   PartUserPtr part_user = std::make_shared<PartUser>();
-  /// The end of each segment's range, by its list_offset. Each range is granted only once, so no
-  /// segment can overwrite the verified bytes of another.
+  /// The end of each segment's range, by its list_offset. Each range is granted only once, so the
+  /// segments together never exceed the list for which they are charged.
   std::map<std::size_t, std::size_t> range_ends;
   /// The memory of the whole list.
   ReleaseGuard reservation;

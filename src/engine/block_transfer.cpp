@@ -90,6 +90,7 @@ void BlockTransfer::run_maintenance(TimePoint now) {
   draft_sender.expire_drafts(now);
   draft_table.expire_drafts(now);
   draft_receiver_.run_maintenance(now);
+  cache.expire_scattered_blocks(now);
 }
 
 template <typename Component>

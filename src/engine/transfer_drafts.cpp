@@ -107,7 +107,8 @@ void BlockTransfer::execute_action(TimePoint now, const StartStream& action) {
 
 void BlockTransfer::execute_action(TimePoint now, const UndraftedBlock& action) {
   const Block& block = *action.block;
-  if (block.header.get_list_bytes() > kMaxWholeListBytes && propagation->should_stream_segments()) {
+  if (block.header.get_list_bytes() > kMaxWholeListBytes && !block.body.scattered_list &&
+      propagation->should_stream_segments()) {
     std::optional<SegmentBase> base = create_segment_base(now, block.header.height, block);
     if (base && segment_sender_.stream_block(now, action.block, std::move(*base))) return;
   }

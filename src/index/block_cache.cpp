@@ -8,6 +8,8 @@ namespace {
 constexpr std::size_t kMinCachedCount = 2;
 constexpr std::size_t kMaxCachedCount = 16;
 constexpr std::size_t kMaxCachedBytes = 6 << 20;
+/// Covers the ledger's read, and the competitors whose producers had not received the block.
+constexpr Duration kScatteredBlockLifetime = 10s;
 
 }  // namespace
 
@@ -42,6 +44,15 @@ void BlockCache::evict_large_blocks(std::uint64_t height) {
   }
 }
 
+void BlockCache::expire_scattered_blocks(TimePoint now) {
+  for (std::size_t index = blocks_.size(); index-- > 0;) {
+    const Block& block = *blocks_[index];
+    if (!block.body.scattered_list || !index_.is_held(block.block_id)) continue;
+    if (now >= expiry_times_.emplace(block.block_id, now + kScatteredBlockLifetime).first->second)
+      release_in_job(take_block(blocks_.begin() + static_cast<std::ptrdiff_t>(index)));
+  }
+}
+
 bool BlockCache::is_large_and_held(const Block& block) const {
   return block.header.get_list_bytes() > kMaxWholeListBytes && index_.is_held(block.block_id);
 }
@@ -63,6 +74,7 @@ void BlockCache::remove_block(const BlockId& block_id) {
 BlockPtr BlockCache::take_block(std::vector<BlockPtr>::iterator position) {
   BlockPtr block = std::move(*position);
   blocks_.erase(position);
+  expiry_times_.erase(block->block_id);
   cached_bytes_ -= block->header.get_list_bytes();
   return block;
 }

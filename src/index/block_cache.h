@@ -1,6 +1,8 @@
 // The most recently verified blocks, which peers fetch and competing blocks are matched against.
 #pragma once
 
+#include <map>
+
 #include "base/jobs.h"
 #include "index/block_index.h"
 #include "pool/pool_snapshot.h"
@@ -25,6 +27,9 @@ class BlockCache {
   /// Call when a block above kMaxWholeListBytes starts at height. Evicts the lower held blocks of
   /// that size, so that a node keeps one of them in memory instead of two.
   void evict_large_blocks(std::uint64_t height);
+  /// Call periodically. Evicts a held block with a ScatteredList after 10 s, because the pool
+  /// cannot free the transactions that the ledger has removed while a block refers to them.
+  void expire_scattered_blocks(TimePoint now);
   BlockPtr find_block(const BlockId& block_id) const;
   std::size_t get_block_count() const { return blocks_.size(); }
   /// Appends the blocks that can share transactions with header's block. Its ancestors cannot, and
@@ -43,6 +48,7 @@ class BlockCache {
   /// Oldest first.
   std::vector<BlockPtr> blocks_;
   std::size_t cached_bytes_ = 0;
+  std::map<BlockId, TimePoint> expiry_times_;
 };
 
 }  // namespace blockrelay

@@ -151,7 +151,7 @@ void BlockWriter::start_writes() {
 void BlockWriter::start_write(Save& save) {
   save.stage = Stage::kWriting;
   if (const SharedBytes& list = save.early_offer.partial_list;
-      list.owner && list.bytes.data() != save.block->body.get_list().data()) {
+      list.owner && list.bytes.data() != save.block->body.buffer.data()) {
     return compare_partial_list(save);
   }
   save.may_be_deleted = false;

@@ -11,6 +11,8 @@ struct EarlyData {
     std::vector<std::shared_ptr<const void>> owners;
     std::vector<ByteSpan> parts;
     std::size_t byte_count = 0;
+    /// If set, the job copies its list instead of writing parts.
+    std::shared_ptr<const BlockBody> scattered_body;
   };
 
   /// Null after adoption or abandonment.
@@ -63,7 +65,8 @@ std::size_t EarlyWriteQueue::append_bytes(EarlyData& data, const std::shared_ptr
   for (ByteSpan part : parts) {
     data.queued_bytes += part.size();
     while (data.early_write && !part.empty()) {
-      if (data.batches.empty() || data.batches.back().byte_count == kMaxEarlyJobBytes) {
+      if (data.batches.empty() || data.batches.back().scattered_body ||
+          data.batches.back().byte_count == kMaxEarlyJobBytes) {
         data.batches.emplace_back();
       }
       EarlyData::Batch& batch = data.batches.back();
@@ -79,13 +82,26 @@ std::size_t EarlyWriteQueue::append_bytes(EarlyData& data, const std::shared_ptr
 }
 
 void EarlyWriteQueue::append_body(EarlyData& data, const std::shared_ptr<const BlockBody>& body) {
-  const ByteSpan list = body->get_list();
   if (scheduler_ != nullptr && data.early_write && !data.is_background && data.queued_bytes == 0 &&
       scheduler_->permits_references(kMaxWholeListBytes)) {
     data.references = scheduler_->create_reference_queue(kMaxReferenceByteShare);
   }
   if (data.references) data.references->append_body(body);
-  append_bytes(data, body, {&list, 1});
+  // Only a write that starts soon may keep the list in which a segment was decoded.
+  std::shared_ptr<const std::uint8_t> list(body, body->buffer.data());
+  if (body->scattered_list) {
+    list = data.batches.empty() && !data.has_references()
+               ? body->scattered_list->decoded_list.lock()
+               : nullptr;
+  }
+  if (list) {
+    append_bytes(data, list, std::array{ByteSpan(list.get(), body->get_list_bytes())});
+    return;
+  }
+  data.queued_bytes += body->get_list_bytes();
+  if (data.early_write)
+    data.batches.push_back({.byte_count = body->get_list_bytes(), .scattered_body = body});
+  start_next_job();
 }
 
 void EarlyWriteQueue::reference_layout(EarlyData& data,
@@ -176,8 +192,13 @@ void EarlyWriteQueue::start_next_job() {
   }
   if (!next_data) return;
   const std::size_t byte_count = next_data->batches.front().byte_count;
-  auto run = [early_write = next_data->early_write, batch = std::move(next_data->batches.front())](
-                 BlockStore&) { early_write->append_bytes(batch.parts); };
+  auto run = [early_write = next_data->early_write, batch = std::move(next_data->batches.front()),
+              data_offset = next_data->submitted_bytes](BlockStore&) {
+    if (!batch.scattered_body) return early_write->append_bytes(batch.parts);
+    const PageBuffer list = allocate_list_range(data_offset, batch.byte_count);
+    batch.scattered_body->copy_list(0, list.get_span());
+    early_write->append_bytes(std::array{ByteSpan(list.get_span())});
+  };
   next_data->batches.pop_front();
   next_data->submitted_bytes += byte_count;
   is_job_running_ = true;

@@ -7,7 +7,7 @@ namespace blockrelay {
 void ReferenceQueue::append_body(BodyPointer body) {
   if (has_failed()) return;
   transaction_count_ += body->get_transaction_count();
-  list_bytes_ += body->get_list().size();
+  list_bytes_ += body->get_list_bytes();
   lookups_.push_back({std::move(body)});
   start_next_job();
 }

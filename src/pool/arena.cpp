@@ -38,8 +38,8 @@ std::uint32_t PoolArena::find_oldest_live_entry() {
 
 void PoolArena::set_log_state(std::uint32_t index, std::uint64_t log_state) {
   if (log_state == 0 && !has_log_states_) return;
-  has_log_states_ = true;
-  log_states_[index] = log_state;
+  has_log_states_.store(true, std::memory_order_relaxed);
+  std::atomic_ref(log_states_[index]).store(log_state, std::memory_order_relaxed);
   if (logged_count_.load(std::memory_order_relaxed) == index && get_log_sequence(index) != 0)
     logged_count_.store(index + 1, std::memory_order_release);
 }
@@ -53,7 +53,7 @@ std::uint32_t PoolArena::find_unlogged_entry() {
 
 void PoolArena::clear_log_sequences() {
   for (std::uint64_t& log_state : log_states_.first(has_log_states_ ? get_entry_count() : 0))
-    log_state &= kRestoredFlag;
+    std::atomic_ref(log_state).store(log_state & kRestoredLogFlag, std::memory_order_relaxed);
   logged_count_ = 0;
 }
 
@@ -69,7 +69,8 @@ PoolSegment PoolArena::get_segment() const {
           .ids = buffer_.get_span<Hash>().first(get_entry_count()),
           .boundaries = boundaries_.data(),
           .data = buffer_.data(),
-          .id_prefixes = prefix_buffer_.get_span<std::uint64_t>().data()};
+          .id_prefixes = prefix_buffer_.get_span<std::uint64_t>().data(),
+          .log_states = has_log_states_ ? log_states_.data() : nullptr};
 }
 
 }  // namespace blockrelay

@@ -14,9 +14,6 @@ namespace blockrelay {
 class PoolArena : public std::enable_shared_from_this<PoolArena> {
  public:
   static constexpr unsigned kBoundaryField = 1, kHandleField = 2, kLogField = 4;
-  /// An entry's log state is its sequence number in the pool log, or 0. It also has this bit if it
-  /// was restored from the log, and the ledger has not added it since.
-  static constexpr std::uint64_t kRestoredFlag = std::uint64_t{1} << 63;
 
   static std::size_t get_entry_bytes(ByteSpan transaction) {
     return sizeof(Hash) + transaction.size();
@@ -40,7 +37,7 @@ class PoolArena : public std::enable_shared_from_this<PoolArena> {
     return has_log_states_ ? log_states_[index] : 0;
   }
   std::uint64_t get_log_sequence(std::uint32_t index) const {
-    return get_log_state(index) & ~kRestoredFlag;
+    return get_log_state(index) & ~kRestoredLogFlag;
   }
   void set_log_state(std::uint32_t index, std::uint64_t log_state);
   /// Returns the first live entry without a sequence number, or get_entry_count().
@@ -85,7 +82,7 @@ class PoolArena : public std::enable_shared_from_this<PoolArena> {
   std::span<PoolHandle> handles_;
   std::span<std::uint64_t> log_states_;
   /// Without a pool log, the pages of log_states_ are never accessed.
-  bool has_log_states_ = false;
+  std::atomic<bool> has_log_states_ = false;
   /// The live entries below this index have a sequence number.
   std::atomic<std::uint32_t> logged_count_ = 0;
   std::atomic<std::uint32_t> entry_count_ = 0;

@@ -34,7 +34,13 @@ PoolSnapshot ArenaList::get_snapshot() const {
   const std::lock_guard lock(list_mutex_);
   PoolSnapshot snapshot;
   snapshot.reserve(arenas_.size());
-  for (const NumberedArena& entry : arenas_) snapshot.push_back(entry.arena->get_segment());
+  std::size_t capacity_bytes = 0;
+  for (const NumberedArena& entry : arenas_) {
+    PoolSegment& segment = snapshot.emplace_back(entry.arena->get_segment());
+    // Bounds the garbage that successive pins can accumulate.
+    capacity_bytes += entry.arena->get_capacity_bytes();
+    if (capacity_bytes <= max_bytes_) segment.pin = entry.pin;
+  }
   return snapshot;
 }
 
@@ -55,19 +61,28 @@ std::size_t ArenaList::get_standard_capacity() const {
       std::clamp(std::min(live_bytes_ / 8, max_bytes_ / 64), kMinArenaBytes, kMaxArenaBytes));
 }
 
-void ArenaList::compact_arenas(const MoveHandler& handle_moves) {
-  const double max_garbage_ratio = 0.5 * get_garbage_bytes() / live_bytes_;
+void ArenaList::compact_arenas(std::size_t max_garbage_bytes, const MoveHandler& handle_moves) {
+  std::size_t garbage_bytes = get_garbage_bytes();
+  for (const NumberedArena& entry : arenas_) {
+    if (garbage_bytes <= max_garbage_bytes) return;
+    if (!entry.is_pinned()) continue;
+    const PoolArena& arena = *entry.arena;
+    garbage_bytes -= arena.get_capacity_bytes() - arena.get_live_bytes() -
+                     (&entry == &arenas_.back() ? arena.get_free_bytes() : 0);
+  }
+  if (garbage_bytes <= max_garbage_bytes) return;
+  const double max_garbage_ratio = 0.5 * garbage_bytes / live_bytes_;
   const auto is_sparse = [&](const PoolArena& arena) {
     return arena.get_capacity_bytes() > (1 + max_garbage_ratio) * arena.get_live_bytes();
   };
   for (std::size_t first = 0; first < arenas_.size();) {
     std::size_t end = first, live_bytes = 0;
-    for (; end < arenas_.size(); ++end) {
+    for (; end < arenas_.size() && !arenas_[end].is_pinned(); ++end) {
       const PoolArena& arena = *arenas_[end].arena;
       if (!is_sparse(arena) && 2 * arena.get_live_bytes() > get_standard_capacity()) break;
       live_bytes += arena.get_live_bytes();
     }
-    const bool has_gain = end > first + 1 || is_sparse(*arenas_[first].arena);
+    const bool has_gain = end > first + 1 || (end > first && is_sparse(*arenas_[first].arena));
     first = has_gain ? rewrite_arenas(first, live_bytes, handle_moves) : first + 1;
   }
 }

@@ -37,8 +37,9 @@ class ArenaList {
   void remove_entry(EntryLocation location);
   /// The list must not be empty.
   EntryLocation find_oldest_entry();
-  /// Frees at least half of the garbage, which amortizes the copying. Preserves the order.
-  void compact_arenas(const MoveHandler& handle_moves);
+  /// Does nothing unless the unpinned arenas have more than max_garbage_bytes. Then frees at least
+  /// half of their garbage, which amortizes the copying. Preserves the order.
+  void compact_arenas(std::size_t max_garbage_bytes, const MoveHandler& handle_moves);
 
   PoolArena& get_arena(EntryLocation location) const {
     return *arenas_by_number_[location.arena_number - 1];
@@ -65,6 +66,10 @@ class ArenaList {
   struct NumberedArena {
     std::shared_ptr<PoolArena> arena;
     std::uint32_t number = 0;
+    /// See PoolSegment::pin.
+    std::shared_ptr<const void> pin = std::make_shared<std::shared_ptr<PoolArena>>(arena);
+
+    bool is_pinned() const { return pin.use_count() > 1; }
   };
 
   /// Arenas grow with the pool, so that a small pool stays small.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <atomic>
 #include <cstring>
 
 #include "base/check.h"
@@ -17,6 +18,15 @@ inline std::uint64_t get_id_prefix(const Hash& id) {
   return prefix;
 }
 
+/// An entry's log state is its sequence number in the pool log, or 0. It also has this bit if it
+/// was restored from the log, and the ledger has not added it since.
+constexpr std::uint64_t kRestoredLogFlag = std::uint64_t{1} << 63;
+
+/// The pool may change log_state concurrently.
+inline std::uint64_t load_log_sequence(std::uint64_t& log_state) {
+  return std::atomic_ref(log_state).load(std::memory_order_relaxed) & ~kRestoredLogFlag;
+}
+
 /// A run of transactions whose IDs are contiguous. It remains valid and unchanged while a copy of
 /// it exists, and any thread may read it without a lock.
 struct PoolSegment {
@@ -29,6 +39,13 @@ struct PoolSegment {
   std::size_t prefix_bytes = 0;
   /// Null, or get_id_prefix of each ID, so that a scan reads a quarter of the memory.
   const std::uint64_t* id_prefixes = nullptr;
+  /// If not null, it has the address of each transaction, and data is null.
+  const std::uint8_t* const* addresses = nullptr;
+  /// Null, or the argument of load_log_sequence for each entry.
+  std::uint64_t* log_states = nullptr;
+  /// Set for an arena of the pool, whose size is boundaries[0]. A lock owns the arena and exempts
+  /// it from compaction, which would duplicate its transactions.
+  std::weak_ptr<const void> pin;
 
   /// Calls visit with get_id_prefix of each ID from begin to end.
   void visit_id_prefixes(std::size_t begin, std::size_t end, auto visit) const {
@@ -44,7 +61,8 @@ struct PoolSegment {
   /// Returns the transaction whose ID is ids[index], without accessing its bytes.
   ByteSpan get_transaction(std::size_t index) const {
     const auto [begin, end] = std::minmax(boundaries[index], boundaries[index + 1]);
-    return {data + begin + prefix_bytes, data + end};
+    return {addresses != nullptr ? addresses[index] : data + begin + prefix_bytes,
+            end - begin - prefix_bytes};
   }
 };
 
@@ -61,7 +79,12 @@ inline std::size_t count_entries(const PoolSnapshot& pool) {
 /// Presents a block's transactions as a segment, so that its competitors can be matched against it.
 inline PoolSegment make_block_segment(const BlockPtr& block) {
   const BlockBody& body = block->body;
-  return {block, body.transaction_ids, body.offsets.data(), body.buffer.data(), kLengthPrefixBytes};
+  return {.owner = block,
+          .ids = body.transaction_ids,
+          .boundaries = body.offsets.data(),
+          .data = body.buffer.data(),
+          .prefix_bytes = kLengthPrefixBytes,
+          .addresses = body.scattered_list ? body.scattered_list->addresses.data() : nullptr};
 }
 
 }  // namespace blockrelay

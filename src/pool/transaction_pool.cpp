@@ -160,7 +160,7 @@ class TransactionPool::State {
       for (const Hash& id : ids.subspan(begin, count)) id_index_.prefetch_slot(get_id_prefix(id));
       for (std::size_t index = begin; index < begin + count; ++index) {
         EntryLocation location = find_entry(ids[index]);
-        const std::uint64_t flag = location ? 0 : PoolArena::kRestoredFlag;
+        const std::uint64_t flag = location ? 0 : kRestoredLogFlag;
         if (!location) {
           location = insert_entry(ids[index], transactions[index]);
           ++restored_usage_.transaction_count;
@@ -217,8 +217,7 @@ class TransactionPool::State {
   }
   bool is_restored(EntryLocation location) const {
     return restored_usage_.transaction_count > 0 &&
-           (arenas_.get_arena(location).get_log_state(location.index) & PoolArena::kRestoredFlag) !=
-               0;
+           (arenas_.get_arena(location).get_log_state(location.index) & kRestoredLogFlag) != 0;
   }
   /// Reads no memory if the pool has no handles.
   PoolHandle get_handle(EntryLocation location) const {
@@ -357,13 +356,11 @@ class TransactionPool::State {
 
   void finish_update(std::size_t evicted_count) {
     std::unique_lock index_lock(index_mutex_);
-    if (arenas_.get_garbage_bytes() > get_garbage_limit()) {
-      arenas_.compact_arenas([&](std::span<const EntryMove> moves) {
-        move_entries(moves);
-        index_lock.unlock();
-        index_lock.lock();
-      });
-    }
+    arenas_.compact_arenas(get_garbage_limit(), [&](std::span<const EntryMove> moves) {
+      move_entries(moves);
+      index_lock.unlock();
+      index_lock.lock();
+    });
     id_index_.shrink_table();
     handle_index_.shrink_table();
     reported_inflow_count = inflow_.transaction_count;

@@ -43,6 +43,7 @@ struct LogBatch {
 /// - get_used_bytes() never exceeds max_bytes.
 /// - Removed transactions occupy memory until compaction, which keeps them below half of the used
 ///   bytes (or 128 KiB), and the total below 17/16 of max_bytes. A snapshot retains its memory.
+///   Pinned arenas (PoolSegment::pin) are exempt, and a snapshot offers at most max_bytes of them.
 /// - A transaction has at most one handle, which ends with its removal or eviction.
 /// Thread safety: any thread may call any function. The getters never wait for a batch of
 /// insertions or removals, so the event loop may call them. The find functions wait for each other

@@ -58,7 +58,7 @@ BlockListReader::Position BlockListReader::load_draft() const {
   for (const BodyPtr& body : sequence.get_bodies()) {
     bodies_.push_back({body, position});
     position.index += body->get_transaction_count();
-    position.offset += body->get_list().size();
+    position.offset += body->get_list_bytes();
   }
   return position;
 }
@@ -156,9 +156,8 @@ void BlockListReader::read_ranges(std::span<const ListRange> ranges,
     // The bytes of the list from source_offset on.
     const std::size_t source_offset = offset;
     SharedBytes source;
-    if (const auto [body, start] = lock_body(&Position::offset, offset); body) {
-      source = {body, body->get_list().subspan(offset - start.offset)};
-    } else {
+    auto [body, start] = lock_body(&Position::offset, offset);
+    if (!body) {
       source = relay_.read_transaction_list(id_, offset,
                                             std::min(kPartBytes, ranges.back().end - offset));
       if (ranges.size() == 1) {
@@ -167,19 +166,27 @@ void BlockListReader::read_ranges(std::span<const ListRange> ranges,
         continue;
       }
     }
-    const std::size_t source_end = source_offset + source.bytes.size();
+    const std::size_t source_end =
+        body ? start.offset + body->get_list_bytes() : source_offset + source.bytes.size();
     for (part.clear(); part.size() < kPartBytes && offset <= source_end;) {
       const ListRange& later = ranges[std::min(range_index + kPrefetchDistance, ranges.size() - 1)];
-      prefetch_line(source.bytes.data(), later.begin - source_offset);
+      if (body && !body->scattered_list)
+        prefetch_line(body->buffer.data(), later.begin - start.offset);
       const std::size_t end =
           std::min({ranges[range_index].end, source_end, offset + kPartBytes - part.size()});
-      const ByteSpan bytes = source.bytes.subspan(offset - source_offset, end - offset);
-      part.insert(part.end(), bytes.begin(), bytes.end());
+      part.resize(part.size() + end - offset);
+      const MutableByteSpan output = std::span(part).last(end - offset);
+      if (body) {
+        body->copy_list(offset - start.offset, output);
+      } else {
+        std::copy_n(source.bytes.data() + (offset - source_offset), output.size(), output.data());
+      }
       offset = end;
       if (end < ranges[range_index].end || ++range_index == ranges.size()) break;
       offset = ranges[range_index].begin;
     }
     source = {};
+    body.reset();
     consume_part(part);
   }
 }

@@ -22,18 +22,19 @@ class BlockInMemory final : public BlockContents {
 
   /// Returns a copy, so that a slow reader does not retain the whole block.
   SharedBytes read_list(std::size_t offset, std::size_t max_bytes) const override {
-    const ByteSpan list = block_->body.get_list();
-    if (offset >= list.size()) return {};
-    const ByteSpan part = list.subspan(offset, std::min(max_bytes, list.size() - offset));
-    const auto buffer = std::make_shared<PageBuffer>(PageBuffer::allocate_recycled(part.size()));
-    std::ranges::copy(part, buffer->data());
+    const std::size_t list_bytes = block_->body.get_list_bytes();
+    if (offset >= list_bytes) return {};
+    const auto buffer = std::make_shared<PageBuffer>(
+        PageBuffer::allocate_recycled(std::min(max_bytes, list_bytes - offset)));
+    block_->body.copy_list(offset, buffer->get_span());
     return {buffer, buffer->get_span()};
   }
 
   Bytes read_chunk(std::size_t chunk_index) const override {
     check_chunk_index(chunk_index);
-    const std::uint8_t* list = block_->body.buffer.data();
-    return {list + chunk_offsets_[chunk_index], list + chunk_offsets_[chunk_index + 1]};
+    Bytes chunk(chunk_offsets_[chunk_index + 1] - chunk_offsets_[chunk_index]);
+    block_->body.copy_list(chunk_offsets_[chunk_index], chunk);
+    return chunk;
   }
 
   BlockPtr read_block() const override { return block_; }

@@ -63,22 +63,21 @@ void write_block_file(File& file, const Block& block) {
 
 bool ContiguousFileWriter::write_part(File& file, const Block& block, std::size_t max_bytes) {
   Bytes metadata = serialize_file_header(kContiguousFileMagic, block);
-  const ByteSpan list = block.body.get_list();
+  const std::size_t list_bytes = block.body.get_list_bytes();
   const std::size_t list_offset =
-      round_up_to_page(metadata.size() + get_table_bytes(block.header, list.size()));
-  const ByteSpan part =
-      list.subspan(written_bytes_, std::min(list.size() - written_bytes_,
-                                            get_checksum_count(max_bytes) * kChecksumSegmentBytes));
-  // For a large part, another thread computes the checksums during the write.
-  run_in_parallel(2, part.size(), [&](std::size_t task_index) {
-    if (task_index == 0) {
+      round_up_to_page(metadata.size() + get_table_bytes(block.header, list_bytes));
+  const std::size_t end =
+      std::min(list_bytes, written_bytes_ + get_checksum_count(max_bytes) * kChecksumSegmentBytes);
+  static_assert(BlockBody::kListPartBytes % kChecksumSegmentBytes == 0);
+  block.body.visit_list(written_bytes_, end, [&](ByteSpan part) {
+    // For a large part, another thread computes the checksums during the write.
+    run_in_parallel(2, part.size() / 2, [&](std::size_t task_index) {
+      if (task_index == 1) return append_checksums(checksums_, part);
       file.write_bytes(list_offset + written_bytes_, {part.data(), round_up_to_page(part.size())});
-    } else {
-      append_checksums(checksums_, part);
-    }
+    });
+    written_bytes_ += part.size();
   });
-  written_bytes_ += part.size();
-  if (written_bytes_ < list.size()) return false;
+  if (written_bytes_ < list_bytes) return false;
   append_tables(metadata, block.body, checksums_);
   write_first_pages(file, metadata);
   return true;
@@ -94,7 +93,7 @@ void ExtentFileWriter::append_bytes(File& file, std::span<const ByteSpan> parts)
 void ExtentFileWriter::finish_file(File& file, const Block& block,
                                    std::span<const ListExtent> extents) {
   begin_staging(file);
-  const ByteSpan list = block.body.get_list();
+  const std::size_t list_bytes = block.body.get_list_bytes();
   const std::size_t early_bytes = get_data_bytes();
   std::vector<std::array<std::uint32_t, 2>> table;
   table.reserve(2 * extents.size() + 1);
@@ -104,17 +103,17 @@ void ExtentFileWriter::finish_file(File& file, const Block& block,
     list_offset += byte_count;
   };
   const auto append_list_until = [&](std::size_t end) {
-    BLOCKRELAY_CHECK(list_offset <= end && end <= list.size());
-    const ByteSpan part = list.subspan(list_offset, end - list_offset);
-    add_extent(part.size(), get_data_bytes());
-    stage_bytes(file, part);
+    BLOCKRELAY_CHECK(list_offset <= end && end <= list_bytes);
+    const std::size_t begin = list_offset;
+    add_extent(end - begin, get_data_bytes());
+    block.body.visit_list(begin, end, [&](ByteSpan part) { stage_bytes(file, part); });
   };
   for (const ListExtent& extent : extents) {
     if (extent.data_offset >= early_bytes) continue;
     append_list_until(extent.list_offset);
     add_extent(std::min(extent.byte_count, early_bytes - extent.data_offset), extent.data_offset);
   }
-  append_list_until(list.size());
+  append_list_until(list_bytes);
   const std::size_t data_bytes = get_data_bytes();
   BLOCKRELAY_CHECK(data_bytes <= UINT32_MAX);
 

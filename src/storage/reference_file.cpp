@@ -16,9 +16,24 @@ constexpr std::size_t kReferencePayloadBytes = (2 << 20) - FrameBuffer::kHeaderB
 /// Leaves a page for the fields.
 constexpr std::size_t kMaxRangeBytes = kReferencePayloadBytes - PageBuffer::kPageBytes;
 
-/// Returns the length prefix and the bytes of a transaction.
-ByteSpan get_list_entry(const BlockBody& body, std::size_t index) {
-  return {body.buffer.data() + body.offsets[index], body.buffer.data() + body.offsets[index + 1]};
+/// Returns the size of an entry of a transaction list, or 0 if transaction is empty.
+std::size_t get_entry_bytes(ByteSpan transaction) {
+  return transaction.empty() ? 0 : kLengthPrefixBytes + transaction.size();
+}
+
+/// Sets the elements of sequences that are 0 to the pool's number for their IDs.
+void find_unknown_sequences(const TransactionPool& pool, std::span<const Hash> ids,
+                            std::span<std::uint64_t> sequences) {
+  std::vector<std::uint32_t> indexes;
+  for (std::uint32_t index = 0; index < ids.size(); ++index) {
+    if (sequences[index] == 0) indexes.push_back(index);
+  }
+  UninitializedVector<Hash> unknown_ids(indexes.size());
+  std::ranges::transform(indexes, unknown_ids.begin(), [&](auto index) { return ids[index]; });
+  UninitializedVector<std::uint64_t> results(indexes.size());
+  pool.find_log_sequences(unknown_ids, results);
+  for (std::size_t position = 0; position < indexes.size(); ++position)
+    sequences[indexes[position]] = results[position];
 }
 
 using TransactionVisitor = std::function<void(std::size_t index, ByteSpan transaction)>;
@@ -144,7 +159,12 @@ ReferenceRange find_reference_range(const TransactionPool& pool, const PoolLogLe
                        .body_index = body_index,
                        .base = std::max(lease.first_sequence - 1, oldest_encodable_base)};
   range.references.resize(ids.size());
-  pool.find_log_sequences(ids, range.references);
+  if (const std::span known = range.body->log_sequences; known.empty()) {
+    pool.find_log_sequences(ids, range.references);
+  } else {
+    std::copy_n(known.data() + body_index, ids.size(), range.references.data());
+    find_unknown_sequences(pool, ids, range.references);
+  }
   for (std::size_t index = 0; index < ids.size(); ++index) {
     std::uint64_t& value = range.references[index];
     value = value > range.base && value < lease.end_sequence ? value - range.base : 0;
@@ -166,9 +186,10 @@ void ReferenceFileWriter::write_range(ReferenceRange range, bool has_bytes) {
     entries.clear();
     for (std::size_t byte_count = 0; end < references.size(); ++end) {
       const ByteSpan entry = has_bytes && references[end] == 0
-                                 ? get_list_entry(*range.body, range.body_index + end)
+                                 ? range.body->get_transaction(range.body_index + end)
                                  : ByteSpan();
-      if ((byte_count += kReferenceBytes + entry.size()) > kMaxRangeBytes && end > begin) break;
+      if ((byte_count += kReferenceBytes + get_entry_bytes(entry)) > kMaxRangeBytes && end > begin)
+        break;
       if (!entry.empty()) entries.push_back(entry);
     }
     write_range_frame(references.subspan(begin, end - begin), range.base, entries);
@@ -183,10 +204,10 @@ void ReferenceFileWriter::write_end(const Block& block) {
   for (const ReferenceRange& range : postponed_ranges_) {
     for (std::size_t index = 0; index < range.references.size(); ++index, ++block_index) {
       if (range.references[index] == 0) {
-        const ByteSpan entry = get_list_entry(block.body, block_index);
-        if ((byte_count += entry.size()) > kMaxRangeBytes && !entries.empty()) {
+        const ByteSpan entry = block.body.get_transaction(block_index);
+        if ((byte_count += get_entry_bytes(entry)) > kMaxRangeBytes && !entries.empty()) {
           write_range_frame({}, /*base=*/0, std::exchange(entries, {}));
-          byte_count = entry.size();
+          byte_count = get_entry_bytes(entry);
         }
         entries.push_back(entry);
       } else if (range.body.get() != &block.body &&
@@ -217,7 +238,7 @@ void ReferenceFileWriter::write_frame(ByteSpan fields, std::span<const std::uint
                                       std::span<const ByteSpan> entries) {
   constexpr std::size_t kPrefetchDistance = 8;
   std::size_t payload_bytes = fields.size() + references.size() * kReferenceBytes;
-  for (const ByteSpan entry : entries) payload_bytes += entry.size();
+  for (const ByteSpan entry : entries) payload_bytes += get_entry_bytes(entry);
   FrameBuffer frame(std::max(payload_bytes, kReferencePayloadBytes));
   frame.append_bytes(fields);
   for (const std::uint64_t reference : references)
@@ -225,6 +246,7 @@ void ReferenceFileWriter::write_frame(ByteSpan fields, std::span<const std::uint
   for (std::size_t index = 0; index < entries.size(); ++index) {
     const ByteSpan later = entries[std::min(index + kPrefetchDistance, entries.size() - 1)];
     prefetch_bytes(later.data(), later.size());
+    frame.append_integer(static_cast<std::uint32_t>(entries[index].size()));
     frame.append_bytes(entries[index]);
   }
   writer_.write_frame(file_, frame);

@@ -26,7 +26,8 @@ struct ReferenceRange {
   std::size_t byte_count = 0;
 };
 
-/// Refers only to the sequence numbers of lease.
+/// Looks up only the transactions for which body has no sequence number. Refers only to the
+/// sequence numbers of lease.
 ReferenceRange find_reference_range(const TransactionPool& pool, const PoolLogLease& lease,
                                     std::shared_ptr<const BlockBody> body, std::size_t body_index);
 

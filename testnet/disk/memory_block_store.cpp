@@ -193,7 +193,9 @@ Bytes MemoryBlockStore::read_chunk(const BlockId& block_id, std::size_t chunk_in
   check_range("chunk_count", chunk_index + 1, 1, body.chunk_roots.size());
   const std::size_t begin = chunk_index * kChunkTransactionCount;
   const std::size_t end = std::min(begin + kChunkTransactionCount, body.get_transaction_count());
-  return Bytes(body.buffer.data() + body.offsets[begin], body.buffer.data() + body.offsets[end]);
+  Bytes chunk(body.offsets[end] - body.offsets[begin]);
+  body.copy_list(body.offsets[begin], chunk);
+  return chunk;
 }
 
 BlockPtr MemoryBlockStore::read_block(const BlockId& block_id) {

@@ -10,6 +10,20 @@
 namespace blockrelay {
 namespace {
 
+TEST(ScatteredList, EveryRangeEqualsThatOfTheContiguousList) {
+  TestRandom random(1);
+  const BlockPtr block = make_test_block(make_random_transactions(random, 24, 1, 6));
+  const BlockPtr scattered = scatter_test_block(*block);
+  const ByteSpan list = block->body.get_list();
+  for (std::size_t begin = 0; begin <= list.size(); ++begin) {
+    for (Bytes range; begin + range.size() <= list.size(); range.assign(range.size() + 1, 0)) {
+      scattered->body.copy_list(begin, range);
+      ASSERT_TRUE(std::ranges::equal(range, list.subspan(begin, range.size()))) << begin;
+    }
+  }
+  EXPECT_TRUE(std::ranges::equal(scattered->body.get_list(), list));
+}
+
 /// The recursive definition of RFC 6962, section 2.1.
 Hash compute_reference_root(std::span<const Bytes> transactions) {
   if (transactions.empty()) return compute_sha256({});

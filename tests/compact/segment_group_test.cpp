@@ -89,8 +89,9 @@ TEST_F(SegmentGroupTest, KeyOfManyPoolEntriesYieldsNoCandidates) {
 TEST_F(SegmentGroupTest, GrantsEachRangeOfTheIdsOnce) {
   SegmentGroup list_group(/*list_bytes=*/100'000);
   const auto share_ids = [&](std::size_t first_index, std::uint32_t count) {
-    return list_group.share_ids(first_index,
-                                {.transaction_count = count, .transaction_bytes = 96 * count});
+    return list_group
+        .share_arrays(first_index, {.transaction_count = count, .transaction_bytes = 96 * count})
+        .ids;
   };
   const SharedArray<Hash> middle = share_ids(100, 100);
   ASSERT_EQ(middle.size(), 100U);

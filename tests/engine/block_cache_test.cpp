@@ -5,10 +5,30 @@
 namespace blockrelay {
 namespace {
 
+struct ImmediateJobRunner : JobRunner {
+  void submit_job(Job job) override { job.run(); }
+};
+
+TEST(BlockCache, ScatteredBlockExpires10SecondsAfterItIsHeld) {
+  ImmediateJobRunner job_runner;
+  BlockIndex index({}, /*capacity=*/16);
+  BlockCache cache(job_runner, index);
+  const auto block = std::make_shared<Block>();
+  block->block_id = BlockId{1};
+  block->body.scattered_list = std::make_shared<ScatteredList>();
+  cache.add_block(block);
+  cache.expire_scattered_blocks(TimePoint(0s));
+  const BlockEvent event{BlockState::kHeld, block->block_id, {}, 1};
+  index.apply_commit({&event, 1}, index.get_totals(), /*are_deliveries_due=*/false);
+  for (const Duration time : {20s, 29s, 30s}) {
+    EXPECT_EQ(cache.get_block_count(), 1U);
+    cache.expire_scattered_blocks(TimePoint(time));
+  }
+  EXPECT_EQ(cache.get_block_count(), 0U);
+}
+
 TEST(BlockCache, PublishTakesALargeParentThatFollowsASmallBlock) {
-  struct : JobRunner {
-    void submit_job(Job job) override { job.run(); }
-  } job_runner;
+  ImmediateJobRunner job_runner;
   BlockIndex index({}, /*capacity=*/16);
   BlockCache cache(job_runner, index);
   BlockId parent_id{};

@@ -239,6 +239,43 @@ TEST(TransactionPool, ScatteredRemovalsReleaseMemoryButNotSnapshots) {
   EXPECT_EQ(collect_snapshot_ids(snapshot), collect_snapshot_ids({make_block_segment(block)}));
 }
 
+TEST(TransactionPool, PinnedArenasAreCompactedOnlyAfterTheirRelease) {
+  TestRandom random(1);
+  const BlockPtr block = make_random_block(random, 10'000);
+  TransactionPool pool(1 << 30);
+  pool.add_transactions(block->body.get_list());
+  PoolSnapshot pinned = pool.get_snapshot();
+  pinned.resize(pinned.size() / 2);
+  std::vector<std::shared_ptr<const void>> pins;
+  for (const PoolSegment& segment : pinned) pins.push_back(segment.pin.lock());
+  for (std::size_t index = 0; index < 10'000; ++index) {
+    if (index % 10 != 0) pool.remove_transactions({&block->body.transaction_ids[index], 1});
+  }
+  const PoolSnapshot snapshot = pool.get_snapshot();
+  EXPECT_TRUE(std::ranges::equal(std::span(snapshot).first(pinned.size()), pinned, {},
+                                 &PoolSegment::owner, &PoolSegment::owner));
+  EXPECT_LT(count_entries(snapshot), count_entries(pinned) + 1'500);
+  pins.clear();
+  pool.remove_transactions({});
+  EXPECT_LT(count_entries(pool.get_snapshot()), 1'600U);
+}
+
+TEST(TransactionPool, SuccessivePinsEndAtTheLimit) {
+  constexpr std::size_t kMaxBytes = 1 << 20;
+  TestRandom random(1);
+  TransactionPool pool(kMaxBytes);
+  std::vector<std::shared_ptr<const void>> pins;
+  for (int block_index = 0; block_index < 30; ++block_index) {
+    const BlockPtr block = make_random_block(random, 1'000);
+    pool.add_transactions(block->body.get_list());
+    for (const PoolSegment& segment : pool.get_snapshot()) pins.push_back(segment.pin.lock());
+    for (std::size_t index = 0; index < 1'000; ++index) {
+      if (index % 50 != 0) pool.remove_transactions({&block->body.transaction_ids[index], 1});
+    }
+  }
+  EXPECT_LT(pool.get_allocated_bytes(), 2 * kMaxBytes);
+}
+
 TEST(TransactionPool, SnapshotsAndLookupsAreCompleteDuringConcurrentUpdates) {
   TestRandom random(1);
   const BlockPtr resident = make_random_block(random, 100);

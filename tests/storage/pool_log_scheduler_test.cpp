@@ -1,4 +1,5 @@
 // When a BlockWriter uses the pool log, and in which order it writes.
+#include "block/body_builder.h"
 #include "index/block_writer.h"
 #include "tests/storage/logged_store.h"
 
@@ -67,7 +68,8 @@ class LoggedWriter : public LoggedStore, public JobRunner {
         transactions.emplace_back(transaction.begin(), transaction.end());
       }
       const BlockPtr part = make_test_block(transactions);
-      queue.append_body(*data, {part, &part->body});
+      const BlockPtr received_part = is_background ? part : scatter_test_block(*part);
+      queue.append_body(*data, {received_part, &received_part->body});
     }
     return {data, {{0, 0, block.body.offsets[end_index]}}};
   }
@@ -168,6 +170,46 @@ TEST_F(LoggedSave, UnloggedSegmentsAreWrittenAsBytes) {
   EXPECT_EQ(run_jobs(), list_bytes);
   EXPECT_LT(hold_block(block, std::move(offer)), 100U);
   EXPECT_EQ(get_reference_save_count(), 0U);
+}
+
+TEST_F(LoggedSave, ScatteredBlockIsSavedInEveryWayWithoutACopyOfItsList) {
+  const BlockPtr source = make_chain(1, 21'000)[0];
+  ASSERT_GT(source->header.get_list_bytes(), BlockBody::kListPartBytes);
+  for (const auto& [is_logged, early_count] : {std::pair(true, 0), {false, 0}, {false, 1'000}}) {
+    LoggedWriter node;
+    if (is_logged) node.fill_pool(*source);
+    node.run_maintenance();
+    const BlockPtr scattered = scatter_test_block(*source);
+    EarlyOffer offer = early_count > 0 ? node.write_parts(*source, early_count) : EarlyOffer{};
+    node.run_jobs();
+    node.writer->save_block(scattered, std::move(offer), /*is_refused=*/[] { return false; });
+    node.run_jobs();
+    EXPECT_EQ(node.get_reference_save_count(), is_logged ? 1U : 0U);
+    EXPECT_EQ(node.list_paths(".block").size(), 1U);
+    EXPECT_EQ(scattered->body.scattered_list->copy.size(), 0U);
+    node.expect_durable_block(source);
+  }
+}
+
+TEST_F(LoggedSave, SequenceNumbersOfTheMatchServeAfterTheRemovalButNotAfterTheirExpiry) {
+  for (const bool has_expired : {false, true}) {
+    LoggedWriter node;
+    node.fill_pool(*block);
+    node.run_maintenance();
+    const auto matched =
+        std::make_shared<Block>(Block{*block, build_block_body(block->body.get_list())});
+    matched->body.log_sequences.resize(12'000);
+    node.pool->find_log_sequences(block->body.transaction_ids, matched->body.log_sequences);
+    matched->body.log_sequences[1] = 0;
+    node.pool->remove_transactions(std::span(block->body.transaction_ids).subspan(2));
+    if (has_expired) {
+      node.get_log().remove_unused_files(/*keeps_log=*/false);
+      node.fill_pool(*chain[1]);
+      node.run_maintenance();
+    }
+    EXPECT_EQ(node.hold_block(matched) < list_bytes / 10, !has_expired);
+    node.expect_durable_block(block);
+  }
 }
 
 TEST_F(LoggedSave, SegmentsOfAnotherListAreDiscarded) {

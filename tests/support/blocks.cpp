@@ -50,6 +50,26 @@ std::vector<ListSegment> cut_test_segments(BlockBody& body, std::size_t segment_
   return segments;
 }
 
+BlockBody scatter_test_body(BlockBody body, SharedArray<const std::uint8_t*> addresses) {
+  const auto list = std::make_shared<ScatteredList>();
+  list->addresses = std::move(addresses);
+  list->addresses.resize(body.get_transaction_count());
+  for (std::size_t index = 0; index < body.get_transaction_count(); ++index) {
+    const ByteSpan transaction = body.get_transaction(index);
+    const auto copy = std::make_shared<Bytes>(transaction.begin(), transaction.end());
+    list->addresses[index] = copy->data();
+    list->owners.push_back(copy);
+  }
+  body.buffer = {};
+  body.scattered_list = list;
+  return body;
+}
+
+BlockPtr scatter_test_block(const Block& block) {
+  return std::make_shared<Block>(
+      Block{block, scatter_test_body(build_block_body(block.body.get_list()))});
+}
+
 BlockPtr make_random_block(TestRandom& random, std::size_t transaction_count,
                            const TestBlockOptions& options) {
   return make_test_block(make_random_transactions(random, transaction_count), options);

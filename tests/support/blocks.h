@@ -28,6 +28,10 @@ struct TestBlockOptions {
 BlockPtr make_test_block(std::span<const Bytes> transactions, const TestBlockOptions& options = {});
 /// Cuts body after every segment_transaction_count transactions.
 std::vector<ListSegment> cut_test_segments(BlockBody& body, std::size_t segment_transaction_count);
+/// Returns the body with a ScatteredList, as a received segment has. addresses is its memory, or
+/// empty.
+BlockBody scatter_test_body(BlockBody body, SharedArray<const std::uint8_t*> addresses = {});
+BlockPtr scatter_test_block(const Block& block);
 BlockPtr make_random_block(TestRandom& random, std::size_t transaction_count,
                            const TestBlockOptions& options = {});
 
