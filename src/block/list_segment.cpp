@@ -14,8 +14,10 @@ SegmentExtent read_segment_extent(const Header& header) {
   reader.read_bytes("authorization", sizeof(Signature));
   const std::size_t first_index = reader.read_varint("first_index");
   const std::size_t list_bytes = reader.read_varint("list_bytes");
-  return {first_index, reader.read_varint("list_offset") + header.get_list_bytes() == list_bytes,
-          1.0 * header.get_list_bytes() / list_bytes};
+  const std::size_t list_offset = reader.read_varint("list_offset");
+  const std::size_t following_bytes = list_bytes - list_offset - header.get_list_bytes();
+  return {first_index, following_bytes == 0, 1.0 * header.get_list_bytes() / list_bytes,
+          list_offset, following_bytes};
 }
 
 ListSegment cut_segment(BlockBody& body, std::size_t first_index,

@@ -30,6 +30,8 @@ struct SegmentExtent {
   bool is_last = false;
   /// The segment's share of the list's bytes.
   double list_share = 1;
+  /// The bytes of the list before and after the segment.
+  std::size_t preceding_bytes = 0, following_bytes = 0;
 };
 
 /// Requires the header of a valid segment.

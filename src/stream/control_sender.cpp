@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "stream/segment_parameters.h"
+
 namespace blockrelay {
 
 void ControlSender::set_queued_symbol_count(std::size_t symbol_count) {
@@ -79,12 +81,19 @@ TimePoint ControlSender::schedule_changed_statuses(TimePoint now) {
   return next_deadline;
 }
 
+bool ControlSender::should_send_sample(const StreamLink& link) const {
+  // Until its sample arrives, a later segment has the estimate of the previous one.
+  const bool is_later_segment = state_.segment && state_.segment->first_index > 0;
+  return link.is_sample_pending && !state_.sample.bytes.empty() &&
+         (!is_later_segment || (link.peer_status.subscribed & kSampleStripes) != 0);
+}
+
 bool ControlSender::poll_datagram(TimePoint now, const LinkSet& writable_links,
                                   OutgoingDatagram& datagram) {
   if (!std::exchange(has_due_datagram_, false)) return false;
   StreamLink* sample_link = nullptr;
   for (StreamLink& link : state_.links) {
-    const bool is_sample_due = link.is_sample_pending && !state_.sample.bytes.empty();
+    const bool is_sample_due = should_send_sample(link);
     has_due_datagram_ |= link.is_announcement_pending || link.is_status_pending || is_sample_due;
     if (!writable_links[link.link_id]) continue;
     if (std::exchange(link.is_announcement_pending, false)) {

@@ -15,7 +15,7 @@ class ControlSender {
   void schedule_announcement(StreamLink& link) {
     link.is_announcement_pending = has_due_datagram_ = true;
   }
-  /// Call when the sample arrives, or becomes pending on a link.
+  /// Call when the sample arrives, becomes pending on a link, or a peer's stripes change.
   void schedule_samples() { has_due_datagram_ = true; }
   void schedule_status(StreamLink& link) { link.is_status_pending = has_due_datagram_ = true; }
   /// Schedules the statuses that are due. Returns when the next one is, unless something changes.
@@ -34,6 +34,7 @@ class ControlSender {
   StripeMask get_advertised_stripes(const StreamLink& link) const {
     return state_.is_producer ? link.offered : state_.geometry.get_all_stripes();
   }
+  bool should_send_sample(const StreamLink& link) const;
   StreamStatus build_status(const StreamLink& link) const;
 
   /// False only if no datagram is due.

@@ -139,9 +139,17 @@ void DemandTracker::update_expected_counts() {
 
 void DemandTracker::set_manifest_limits() {
   const ObjectCounts& expected_counts = state_.expected_position_counts;
-  // The expected limits remain after the manifest is decoded, for the peers that subscribe later.
+  // A decoded manifest is still requested for the peers that may subscribe to it later.
+  StripeMask stripes = needs_manifest() ? state_.geometry.get_all_stripes() : 0;
+  for (const StreamLink& link : state_.links) {
+    const StreamStatus& status = link.peer_status;
+    if (!status.is_complete &&
+        status.get_object_counts().manifest < state_.geometry.row_counts.manifest) {
+      stripes |= state_.geometry.get_all_stripes() & ~status.routed;
+    }
+  }
   const double factor = needs_manifest() && !state_.is_background ? kManifestExtensionFactor : 0;
-  visit_stripes(state_.geometry.get_all_stripes(), [&](std::uint32_t stripe) {
+  visit_stripes(stripes, [&](std::uint32_t stripe) {
     const double earned_factor =
         factor * state_.symbols.get_stripe_held_count(stripe) / expected_counts.get_sum();
     limits_[get_substream(StreamObject::kManifest, stripe)] =
@@ -199,20 +207,59 @@ void DemandTracker::restrict_limits_to_need(TimePoint now) {
 void DemandTracker::set_segment_limits(TimePoint now) {
   if (state_.precedence.awaits_competitor) return;
   const SegmentSchedule& schedule = *state_.segment;
-  const StripeMask all_stripes = state_.geometry.get_all_stripes();
-  ObjectCounts counts = state_.expected_position_counts;
   // Every node on the stripe's path would carry one wrong estimate.
-  if (!measured_need_)
-    counts.body = std::min(counts.body, count_positions(StreamObject::kBody, median_need_));
-  visit_substreams(all_stripes, [&](std::uint32_t substream) {
-    limits_[substream] = counts[get_object(substream)];
-  });
+  const std::uint32_t need = get_required_body_symbol_count();
+  const ObjectCounts needs{state_.geometry.row_counts.manifest,
+                           measured_need_ && !is_outlier_ ? need : std::min(need, median_need_)};
+  if (state_.is_downlink_bottleneck && !state_.is_final_segment()) {
+    set_exact_limits(needs);
+  } else {
+    visit_substreams(state_.geometry.get_all_stripes(), [&](std::uint32_t substream) {
+      const StreamObject object = get_object(substream);
+      const double redundancy = object == StreamObject::kBody ? kFinalBodyRedundancy
+                                : needs_manifest()            ? kFinalManifestRedundancy
+                                                              : 1;
+      const std::uint32_t count = count_positions(object, needs[object]);
+      limits_[substream] =
+          state_.is_final_segment()
+              ? count_positions(object, redundancy * count * state_.geometry.stripe_count)
+              : count;
+    });
+  }
   if (schedule.get_lateness(now) > kAbsentStripeLateness) replace_absent_stripes(now);
   const bool is_late = schedule.get_lateness(now) > kUnfinishedStripeLateness ||
                        (schedule.is_last && !state_.precedence.has_successor);
   const bool is_idle = now > last_progress_time_ + kSequenceIdleTimeout;
-  if (needs_symbols() && !is_outlier_ && (is_idle || (is_late && !state_.is_downlink_saturated)))
+  const bool will_be_idle =
+      schedule.is_list_ending && schedule.get_lateness(now) > kEndingStripeLateness;
+  if (needs_symbols() && !is_outlier_ &&
+      (is_idle || will_be_idle || (is_late && !state_.is_downlink_saturated))) {
     extend_finished_stripes();
+  }
+}
+
+void DemandTracker::set_exact_limits(ObjectCounts symbol_counts) {
+  add_subscriber_limits();
+  // The producer sends the positions beyond the typical need last, so no node may rely on them.
+  const ObjectCounts typical_counts{symbol_counts.manifest,
+                                    std::max(symbol_counts.body, median_need_)};
+  for (const StreamObject object : kStreamObjects) {
+    const std::span limits(&limits_[get_substream(object, 0)], state_.geometry.stripe_count);
+    const std::uint32_t max_limit = count_positions(object, typical_counts[object]);
+    std::uint32_t total = 0;
+    for (std::uint32_t stripe = 0; stripe < limits.size(); ++stripe) {
+      total += limits[stripe] =
+          std::max(std::min(limits[stripe], max_limit),
+                   state_.symbols.get_frontier(get_substream(object, stripe)));
+    }
+    for (std::uint32_t level = 1; level <= max_limit; ++level) {
+      for (std::uint32_t& limit : limits) {
+        if (limit >= level || total >= symbol_counts[object]) continue;
+        ++limit;
+        ++total;
+      }
+    }
+  }
 }
 
 void DemandTracker::replace_absent_stripes(TimePoint now) {

@@ -15,6 +15,10 @@ namespace blockrelay {
 ///   unless this one stalls. Rationale: a surplus symbol would displace one of that stream.
 /// - Each stripe of a segment carries an equal share. The others replace one that no peer has, or
 ///   that is very late. Rationale: any earlier surplus would displace the next segment.
+/// - A list's final segments have a surplus, which is sent last. Rationale: the links would be idle
+///   during the round trip of a repair or of a higher limit.
+/// - Of the other segments, a node whose downlink is the bottleneck requests exactly its need. The
+///   stripes that it does not relay get shorter by what its subscribers add to the others.
 /// - A limit covers the subscribers' limits, except those of outliers. Rationale: one empty pool or
 ///   false claim must not pull the whole block through every node upstream.
 class DemandTracker {
@@ -65,6 +69,9 @@ class DemandTracker {
   void set_body_limits(TimePoint now);
   void restrict_limits_to_need(TimePoint now);
   void set_segment_limits(TimePoint now);
+  /// Sets the lowest even limits that supply symbol_counts, together with the symbols that have
+  /// arrived or that the node relays.
+  void set_exact_limits(ObjectCounts symbol_counts);
   /// Raises the other limits for each unfinished stripe that has stopped, and of which no peer has
   /// more.
   void replace_absent_stripes(TimePoint now);

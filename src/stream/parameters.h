@@ -90,6 +90,8 @@ constexpr std::uint32_t kUnearnedStripeCount = 3;
 constexpr int kSwitchQueueWeight = 2;
 /// The latency that one stripe is worth, as a root's load or as a peer's debt (see PeerHistory).
 constexpr double kStripeCostMs = 80;
+/// A downlink is the bottleneck if it has been full below this multiple of the stream's rate.
+constexpr double kBottleneckRateFactor = 1.2;
 /// Bounds how long after the announcement a claimed path can make a node wait for a stripe.
 constexpr Duration kMaxStandingDelay = 250ms;
 

@@ -110,9 +110,16 @@ bool ParentSelector::is_kept_under_overload(TimePoint now, std::uint32_t stripe)
 }
 
 bool ParentSelector::is_kept_under_saturation(TimePoint now, std::uint32_t stripe) const {
+  const Route& route = routes_[stripe];
+  // The queue that proves the saturation forms only after the duplicates have been requested.
+  if (state_.is_downlink_bottleneck && !route.parent->has_timed_out &&
+      demand_.get_symbol_rate() > 0 &&
+      now < std::max(route.parent->last_data_time, route.data_deadline) + kDataTimeout) {
+    return true;
+  }
   // The parent may be sending a preceding stream.
   return state_.is_downlink_saturated && state_.get_waiting_end_time() != kDistantPast &&
-         now < routes_[stripe].parent->last_load_time + kDataTimeout;
+         now < route.parent->last_load_time + kDataTimeout;
 }
 
 void ParentSelector::check_route(TimePoint now, std::uint32_t stripe) {

@@ -17,9 +17,9 @@ namespace blockrelay {
 ///   process ran last, and the duplicates of a switch add to the load.
 /// - While its deficit would last several round trips, a node moves even arriving stripes to peers
 ///   that have regenerated them. Rationale: those are not bound to the producer's rate.
-/// - A node whose downlink is saturated keeps each parent that sends, in a backlog
-///   on any stream. Rationale: the pauses come
-///   from its own queue, and the duplicates of a switch would displace new symbols.
+/// - A node whose downlink is saturated, or is known to be the bottleneck, keeps each parent that
+///   sends, in a backlog on any stream. Rationale: the pauses come from its own queue, and the
+///   duplicates of a switch would displace new symbols.
 /// - A node that receives nothing asks its parents to repeat what it lacks.
 /// A segment's stripe also goes to its first offer. It moves only if it is late relative to the
 /// segment's first whole stripe, by more than the new parent's queue, or if its parent has failed

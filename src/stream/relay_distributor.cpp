@@ -34,7 +34,10 @@ class RelayDistributor final : public Distributor {
       visit_stripes(link.peer_status.subscribed,
                     [&](std::uint32_t stripe) { add_flows(stripe, flow_class); });
       // The offers of a later segment are answered before its symbols arrive.
-      if (state_.is_background || (state_.segment && state_.segment->first_index > 0)) continue;
+      if (state_.is_background ||
+          (state_.segment && state_.segment->preceding_bytes >= kPushedListBytes)) {
+        continue;
+      }
       visit_stripes(link.get_unanswered_offers(), [&](std::uint32_t stripe) {
         const bool is_near = state_.get_path_latency(link, stripe) < state_.get_push_latency();
         if (can_flood || (is_near && has_stripe(rare, stripe))) add_flows(stripe, FlowClass::kIdle);

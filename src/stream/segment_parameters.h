@@ -1,6 +1,7 @@
 // The constants for a list's segments. journal/segment-sequence.md has the measurements.
 #pragma once
 
+#include "stream/geometry.h"
 #include "stream/parameters.h"
 
 namespace blockrelay {
@@ -29,6 +30,18 @@ constexpr double kSegmentPathWeight = 5;
 /// A node with a saturated downlink takes parents for as much as it receives in this time.
 constexpr Duration kReceiveWindow = 400ms;
 
+// The start and the end of a list (journal/slow-downlinks.md).
+/// The segments that begin within these bytes follow their offers unasked, because no earlier
+/// symbols occupy the links during the answers' round trip.
+constexpr std::size_t kPushedListBytes = 20'000'000;
+/// The segments that fewer bytes follow have no time for a repair or for a higher limit. They are
+/// requested with these multiples of their need.
+constexpr std::size_t kFinalListBytes = 25'000'000;
+constexpr double kFinalManifestRedundancy = 1.1, kFinalBodyRedundancy = 1.07;
+/// Only the subscribers of these stripes get a later segment's sample. Two parents tolerate one
+/// fault, and the other copies would be 0.6% of a node's bytes.
+constexpr StripeMask kSampleStripes = 0x0101;
+
 // The producer's symbols.
 /// A segment's first encoding pass covers this multiple of the median need.
 constexpr double kSegmentEncodingFactor = 1.1;
@@ -55,6 +68,8 @@ constexpr Duration kArrivingStripeLateness = 600ms;
 /// Lower values cost surplus symbols on the whole path from the producer.
 constexpr Duration kAbsentStripeLateness = 200ms;
 constexpr Duration kUnfinishedStripeLateness = 700ms;
+/// Replaces that once the rest of the list arrives within kReceiveWindow.
+constexpr Duration kEndingStripeLateness = 400ms;
 /// No stripe counts as absent before this share of them is finished.
 constexpr double kMinFinishedShare = 0.4;
 /// A node that receives no symbol of any segment for this long repairs all stripes at once.

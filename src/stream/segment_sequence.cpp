@@ -156,6 +156,9 @@ void SegmentSequence::update_schedules(TimePoint now) {
           0.0, 1.0 * state.count_expected_symbols() - state.symbols.get_object_counts().get_sum());
     }
   }
+  const bool is_ending = members_.back().get_state().segment->is_last &&
+                         awaited_count <= symbol_rate * to_seconds(kReceiveWindow);
+  for (const Member& member : members_) member.get_state().segment->is_list_ending = is_ending;
   update_due_times(now, awaits_competitor);
 }
 

@@ -31,7 +31,7 @@ StreamPlanner::StreamPlanner(StreamState& state, SendQueue& send_queue, const Tr
       demand_(state, previous_need_fraction),
       distributor_(state.is_producer ? create_producer_distributor(state)
                                      : create_relay_distributor(state)) {
-  state_.update_rates(transport_.get_uplink_rate());
+  update_rates(state_.start_time);
   demand_.update_limits(state_.start_time);
 }
 
@@ -69,6 +69,7 @@ void StreamPlanner::handle_status(TimePoint now, StreamLink& link, const StreamS
       status.required_body_symbol_count != known.required_body_symbol_count) {
     schedule_plan(now);
   }
+  if (link.is_sample_pending && status.subscribed != known.subscribed) control_.schedule_samples();
   const std::uint32_t retry_count = std::max(status.retry_count, known.retry_count);
   known = status;
   known.retry_count = retry_count;
@@ -135,12 +136,20 @@ void StreamPlanner::update_rtts() {
   }
 }
 
+void StreamPlanner::update_rates(TimePoint now) {
+  state_.update_rates(transport_.get_uplink_rate());
+  const double stream_rate =
+      state_.geometry.stripe_count * kSymbolWireBytes / to_seconds(state_.position_interval);
+  state_.is_downlink_bottleneck = transport_.find_downlink_capacity(now).value_or(HUGE_VAL) <
+                                  kBottleneckRateFactor * stream_rate;
+}
+
 void StreamPlanner::run_tick(TimePoint now) {
   state_.overload_end_time = std::min(transport_.get_host_load().get_overload_end_time(),
                                       state_.precedence.turn_time + kMaxOverloadedStreamDuration);
   state_.is_downlink_saturated = transport_.is_downlink_saturated(now);
   update_rtts();
-  state_.update_rates(transport_.get_uplink_rate());
+  update_rates(now);
   demand_.update_limits(now);
   parents_.handle_tick(now);
   if (demand_.is_complete() && state_.are_most_peers_complete())

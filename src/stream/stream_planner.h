@@ -43,6 +43,7 @@ class StreamPlanner {
  private:
   void schedule_tick(TimePoint earliest_time);
   void update_rtts();
+  void update_rates(TimePoint now);
   void run_tick(TimePoint now);
   void update_flows(TimePoint now);
 

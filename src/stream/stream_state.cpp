@@ -43,6 +43,10 @@ StripeMask StreamState::find_finished_stripes() const {
   });
 }
 
+bool StreamState::is_final_segment() const {
+  return segment && segment->following_bytes < kFinalListBytes && !precedence.has_successor;
+}
+
 bool StreamState::is_segment_of_same_list(const StreamState& other) const {
   const auto get_list_key = [](const StreamState& state) {
     const Header& header = state.announcement.signed_header.header;
@@ -109,7 +113,7 @@ std::uint32_t StreamState::count_typical_positions(StreamObject object) const {
 Duration StreamState::get_nominal_time(SymbolAddress address) const {
   const std::uint32_t manifest_count = expected_position_counts.manifest;
   std::int64_t preceding_count = address.position;
-  if (segment && is_producer) {
+  if ((segment && is_producer) || is_final_segment()) {
     const std::int64_t surplus_count =
         has_stripe(segment->failed_stripes, get_stripe(address.substream))
             ? preceding_count

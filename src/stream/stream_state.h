@@ -115,6 +115,8 @@ struct SegmentSchedule : SegmentExtent {
   std::size_t queued_symbol_count = 0;
   /// False while the preceding segments will occupy the downlink for long.
   bool accepts_offers = true;
+  /// All that the node lacks of the list would arrive within kReceiveWindow at its present rate.
+  bool is_list_ending = false;
   /// When a symbol of any segment last arrived or left.
   TimePoint activity_time;
   /// At the producer, the stripes whose roots relay nothing.
@@ -144,6 +146,8 @@ struct StreamState {
   }
   /// Returns the stripes of which about the expected symbols have arrived.
   StripeMask find_finished_stripes() const;
+  /// Returns true for a segment after which the links will soon be idle.
+  bool is_final_segment() const;
   bool is_segment_of_same_list(const StreamState& other) const;
   /// Returns true if this stream's object is the delta of the list of which other is a segment.
   bool is_seal_of(const StreamState& other) const;
@@ -163,7 +167,7 @@ struct StreamState {
   double predict_peer_deficit(const StreamLink& link, double round_trip_count) const;
   /// Returns when the symbol is due within its stripe, which determines the send order.
   Duration get_nominal_time(SymbolAddress address) const;
-  /// At the producer: returns the positions of a segment that nearly all nodes' needs fit into.
+  /// Returns the positions of a segment that nearly all nodes' needs fit into.
   std::uint32_t count_typical_positions(StreamObject object) const;
   std::uint32_t count_expected_symbols() const {
     return expected_position_counts.get_sum() * geometry.stripe_count;
@@ -217,6 +221,8 @@ struct StreamState {
   TimePoint overload_end_time = kDistantPast;
   /// See Transport::is_downlink_saturated.
   bool is_downlink_saturated = false;
+  /// The downlink has recently been full at a rate that this stream will probably reach.
+  bool is_downlink_bottleneck = false;
   /// Bytes per second.
   double uplink_rate = 0;
   /// The median of this node and its peers.

@@ -73,6 +73,9 @@ class CongestionControl {
   bool is_downlink_saturated(TimePoint now) const { return downlink_.is_saturated(now); }
   /// See DownlinkAllocator.
   std::optional<double> get_grant(TimePoint now) const { return allocator_.get_grant(now); }
+  std::optional<double> find_downlink_capacity(TimePoint now) const {
+    return allocator_.find_capacity(now);
+  }
   /// Returns the least pause after which a link's last packet counts as the end of a burst, or
   /// std::nullopt if the network has lost too little for a ping to be worth its bytes.
   std::optional<Duration> get_min_tail_ping_delay() const;

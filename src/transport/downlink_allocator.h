@@ -28,6 +28,10 @@ class DownlinkAllocator {
   std::optional<double> get_grant(TimePoint now) const {
     return is_granting(now) ? std::optional(grant_) : std::nullopt;
   }
+  /// Returns the bytes per second of the latest time with grants, for kPathMemoryTime.
+  std::optional<double> find_capacity(TimePoint now) const {
+    return now < grant_end_time_ + kPathMemoryTime ? std::optional(capacity_) : std::nullopt;
+  }
 
  private:
   struct LinkState {

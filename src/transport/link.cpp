@@ -227,12 +227,14 @@ void TransportLink::start_packet(TimePoint now, std::size_t first_frame_bytes,
              .ack_policy = std::exchange(requested_policy_, AckPolicy::kNone)};
   WireWriter writer(packet.head);
   write_packet_header(writer, header_);
+  // A peer that has been idle needs the grant together with the request that ends its pause.
+  const bool has_grant = grant_ && statistics_.wire_version >= kMinGrantWireVersion;
   if (2 * first_frame_bytes < kMaxPacketBytes &&
-      (header_.ack_policy != AckPolicy::kNone || ack_tracker_.get_ack_deadline() != kNoDeadline)) {
+      (has_grant || header_.ack_policy != AckPolicy::kNone ||
+       ack_tracker_.get_ack_deadline() != kNoDeadline)) {
     header_.has_ack = ack_tracker_.write_ack(
         now, get_free_bytes(packet) - first_frame_bytes - kMaxGrantBytes, packet.head);
-    header_.has_grant =
-        header_.has_ack && grant_ && statistics_.wire_version >= kMinGrantWireVersion;
+    header_.has_grant = header_.has_ack && has_grant;
     if (header_.has_grant) write_grant(writer, *grant_);
   }
 }

@@ -70,6 +70,9 @@ class PacedTransport final : public Transport {
   bool is_downlink_saturated(TimePoint now) const override {
     return congestion_.is_downlink_saturated(now);
   }
+  std::optional<double> find_downlink_capacity(TimePoint now) const override {
+    return congestion_.find_downlink_capacity(now);
+  }
   Duration get_bulk_duration() const override { return scheduler_.get_bulk_duration(); }
   void start_block() override { congestion_.start_block(now_); }
   const HostLoad& get_host_load() const override { return host_load_; }

@@ -55,7 +55,7 @@ void PathLimiter::finish_interval(TimePoint now, TimePoint last_send_time, doubl
     if (is_draining && std::isfinite(limit) && lost_share <= kMaxRandomLossRate) return;
     drained_rate_ = (1 - kRateTolerance) * std::min(rate, limit);
     rate = std::max((1 - kMaxRateStep) * rate, kMinIntervalBytes / (2 * rtt_s));
-  } else if (std::min(lost_share, loss_rate) > kMaxRandomLossRate) {
+  } else if (std::min(lost_share, loss_rate) > kMaxRandomLossRate && !has_grant(now)) {
     drained_rate_ = 0;
     // The lower bound keeps a link with heavy random loss usable.
     rate = std::max(rate / (1 - kMaxRandomLossRate), 3 * kMinIntervalBytes / rtt_s);

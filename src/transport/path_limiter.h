@@ -23,7 +23,8 @@ class PathLimiter {
   /// Takes the bytes per second that the peer reports for its downlink, or 0.
   void set_downlink_rate(TimePoint now, double rate);
   void clear_congestion_limit() { congestion_limit_ = {}; }
-  /// Takes the grant of each acknowledgement. See DownlinkAllocator.
+  /// Takes the grant of each acknowledgement. While it lasts, neither delay nor loss lowers the
+  /// limit, because the peer's DownlinkAllocator reacts to its own queue.
   void set_grant(TimePoint now, std::optional<double> rate);
   bool has_grant(TimePoint now) const { return now < grant_.expiry_time; }
   /// Returns true if a run could overflow the path's queue. A grant implies a queue with room.

@@ -118,6 +118,10 @@ class Transport {
   virtual double get_uplink_rate() const = 0;
   /// Returns true while the node's downlink has a queue, so that any packet displaces another.
   virtual bool is_downlink_saturated(TimePoint /*now*/) const { return false; }
+  /// Returns the bytes per second at which the downlink has been full within the last minutes.
+  virtual std::optional<double> find_downlink_capacity(TimePoint /*now*/) const {
+    return std::nullopt;
+  }
   /// Returns the total time for which bulk messages have occupied the uplink.
   virtual Duration get_bulk_duration() const { return {}; }
   /// A new block starts to spread. It gets the whole available rate, whatever the node's own

@@ -41,6 +41,9 @@ class TransportDecorator : public Transport, protected TransportListener {
   bool is_downlink_saturated(TimePoint now) const override {
     return inner_->is_downlink_saturated(now);
   }
+  std::optional<double> find_downlink_capacity(TimePoint now) const override {
+    return inner_->find_downlink_capacity(now);
+  }
   Duration get_bulk_duration() const override { return inner_->get_bulk_duration(); }
   void start_block() override { inner_->start_block(); }
   const HostLoad& get_host_load() const override { return inner_->get_host_load(); }

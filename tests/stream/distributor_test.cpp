@@ -1,7 +1,7 @@
 #include "stream/distributor.h"
 
 #include "stream/demand_tracker.h"
-#include "stream/parameters.h"
+#include "stream/segment_parameters.h"
 #include "tests/stream/policy_fixture.h"
 
 namespace blockrelay {
@@ -58,6 +58,14 @@ TEST_F(DistributorTest, OnlyAShortPathSendsSymbolsBeforeTheSubscription) {
   get_link(0).offered = 3;
   EXPECT_GT(plan_flow(0, 0).positions.end, 0U);
   EXPECT_THROW(plan_flow(0, 1), std::logic_error);
+}
+
+TEST_F(DistributorTest, OnlyAListsFirstSegmentsSendSymbolsBeforeTheSubscription) {
+  state.segment = {{.first_index = 1, .preceding_bytes = kPushedListBytes - 1}, nullptr, now, now};
+  get_link(0).offered = 1;
+  EXPECT_GT(plan_flow(0, 0).positions.end, 0U);
+  ++state.segment->preceding_bytes;
+  EXPECT_THROW(plan_flow(0, 0), std::logic_error);
 }
 
 TEST_F(DistributorTest, APeerWithASlowUplinkIsTheRootOfFewStripes) {

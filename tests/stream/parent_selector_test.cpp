@@ -98,6 +98,31 @@ TEST_F(ParentSelectorTest, ASaturatedDownlinkKeepsASlowParentButNotASilentOne) {
   EXPECT_EQ(get_status(1).subscribed, 1);
 }
 
+TEST_F(ParentSelectorTest, ABottleneckWaitsForTheStripeOfAParentThatSendsAnother) {
+  state.is_downlink_bottleneck = true;
+  offer_stripes(0, 0b11, 150);
+  offer_stripes(1, 0b10, 150);
+  for (int step = 0; step < 5; ++step) {
+    deliver_symbols(0, 0, 1);
+    advance_time(100ms);
+  }
+  EXPECT_EQ(get_status(0).subscribed, 0b11);
+  advance_time(100ms);
+  EXPECT_EQ(get_status(1).subscribed, 0b10);
+}
+
+TEST_F(ParentSelectorTest, ADecodedManifestIsRequestedOnlyForAPeerThatMaySubscribe) {
+  for (StreamLink& link : state.links) link.peer_status.routed = 0xffff;
+  get_link(1).peer_status.routed = 0xfffe;
+  demand.set_demand({SymbolDemand::Phase::kMatching});
+  advance_time(10ms);
+  EXPECT_GT(demand.get_limit(0), 0U);
+  EXPECT_EQ(demand.get_limit(1), 0U);
+  get_link(1).peer_status.held_counts[1] = state.geometry.row_counts.manifest;
+  advance_time(10ms);
+  EXPECT_EQ(demand.get_limit(0), 0U);
+}
+
 TEST_F(ParentSelectorTest, ASaturatedDownlinkKeepsAParentThatSendsAnEarlierStream) {
   state.is_downlink_saturated = true;
   state.precedence.turn_time = now + 1ms;

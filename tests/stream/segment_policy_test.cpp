@@ -1,5 +1,5 @@
 // The rules by which one segment's stream requests and orders its symbols.
-#include "stream/parent_selector.h"
+#include "stream/control_sender.h"
 #include "stream/segment_parameters.h"
 #include "tests/stream/policy_fixture.h"
 
@@ -12,7 +12,7 @@ struct SegmentPolicy : PolicyFixture {
   static constexpr std::uint32_t kBody = get_substream(StreamObject::kBody, 0);
 
   SegmentPolicy() {
-    state.segment = {{.first_index = 1}, nullptr, now, now};
+    state.segment = {{.first_index = 1, .following_bytes = kFinalListBytes}, nullptr, now, now};
     demand.set_demand({SymbolDemand::Phase::kAwaitingBody, 1'600});
     demand.update_limits(now);
     offer_stripe(0, /*path_latency=*/100ms);
@@ -77,6 +77,64 @@ TEST_F(SegmentPolicy, RootThatFinishesItsStripeFirstRequestsNoSurplus) {
   finish_stripes_from(14);
   advance_time(kAbsentStripeLateness + 100ms);
   EXPECT_EQ(demand.get_limit(kBody + 15), 100U);
+}
+
+TEST_F(SegmentPolicy, FinalSegmentHasASurplusThatRelaysSendLastUnlessAnotherListWaits) {
+  state.segment->following_bytes = kFinalListBytes - 1;
+  advance_time(10ms);
+  EXPECT_EQ(demand.get_limit(kBody), 107U);
+  EXPECT_LT(state.get_nominal_time({kBody, 99}), 1s);
+  EXPECT_GE(state.get_nominal_time({kBody, 106}), kSurplusRank);
+  state.precedence.has_successor = true;
+  advance_time(10ms);
+  EXPECT_EQ(demand.get_limit(kBody), 100U);
+}
+
+TEST_F(SegmentPolicy, BottleneckRequestsExactlyItsNeedTogetherWithWhatItRelays) {
+  const auto sum_body_limits = [&] {
+    advance_time(10ms);
+    std::uint32_t sum = 0;
+    for (std::uint32_t stripe = 0; stripe < kMaxStripeCount; ++stripe)
+      sum += demand.get_limit(kBody + stripe);
+    return sum;
+  };
+  demand.set_demand({SymbolDemand::Phase::kAwaitingBody, 1'501});
+  get_link(1).peer_status.subscribed = 0x000f;
+  get_link(1).peer_status.subscriptions.fill({.end = 100});
+  EXPECT_EQ(sum_body_limits(), 4 * 100U + 12 * 94);
+  state.is_downlink_bottleneck = true;
+  EXPECT_EQ(sum_body_limits(), 1'501U);
+  EXPECT_EQ(demand.get_limit(kBody), 100U);
+
+  // A request beyond the typical need shortens no other stripe.
+  const std::uint32_t limit = demand.get_limit(kBody + 15);
+  get_link(1).peer_status.subscriptions.fill({.end = 200});
+  advance_time(10ms);
+  EXPECT_EQ(demand.get_limit(kBody + 15), limit);
+}
+
+TEST_F(SegmentPolicy, SaturatedNodeReplacesALateStripeBeforeTheListEnds) {
+  state.is_downlink_saturated = true;
+  get_link(0).peer_status.held_counts[kBody] = 100;
+  finish_stripes_from(1);
+  advance_time(1s);
+  EXPECT_EQ(demand.get_limit(kBody + 1), 100U);
+  state.segment->is_list_ending = true;
+  advance_time(10ms);
+  EXPECT_GT(demand.get_limit(kBody + 1), 100U);
+}
+
+TEST_F(SegmentPolicy, LaterSampleGoesOnlyToTheSubscribersOfTwoStripes) {
+  state.sample = share_bytes(Bytes(100));
+  for (StreamLink& link : state.links) link.is_status_pending = false;
+  get_link(1).peer_status.subscribed = StripeMask(~kSampleStripes);
+  get_link(2).peer_status.subscribed = 1 << 8;
+  ControlSender control(state, demand, parents);
+  control.schedule_samples();
+  OutgoingDatagram datagram;
+  ASSERT_TRUE(control.poll_datagram(now, LinkSet().set(1).set(2).set(3), datagram));
+  EXPECT_EQ(datagram.link_id, 2U);
+  EXPECT_FALSE(control.poll_datagram(now, LinkSet().set(1).set(2).set(3), datagram));
 }
 
 TEST_F(SegmentPolicy, NoClaimedUplinkRanksAPeerBeforeAFastOne) {

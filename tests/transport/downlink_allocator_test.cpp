@@ -1,9 +1,11 @@
 #include "transport/downlink_allocator.h"
+#include "base/trace.h"  // TRACE
 
 #include <gtest/gtest.h>
 
 #include "tests/support/random.h"
 #include "tests/transport_support/star_network.h"
+#include "transport/link.h"
 
 namespace blockrelay {
 namespace {
@@ -99,6 +101,41 @@ TEST(DownlinkGrants, AreNotSentOnWireVersion2) {
   EXPECT_GT(fan_in.measure_transfer(3s).delivered_mbps, 25);
 }
 
+TEST(DownlinkGrants, ReachAnIdlePeerWithTheNextShortPacket) {
+  const TimePoint now = TimePoint() + 10s;
+  PathLimiter limiter;
+  TransportLink link(now, limiter, kMaxWireVersion);
+  std::vector<ByteSpan> datagrams;
+  AckReport report;
+  // A packet with the number 0 that requests no acknowledgement.
+  ASSERT_TRUE(link.handle_packet(now, now, Bytes{0, 0}, datagrams, report));
+  link.set_grant(from_mbps(5));
+  OutgoingPacket packet;
+  link.start_packet(now, /*first_frame_bytes=*/100, packet);
+  link.finish_packet(now, std::nullopt, packet);
+  WireReader reader(packet.head);
+  EXPECT_TRUE(read_packet_header(reader).has_grant);
+}
+
+TEST(DownlinkGrants, ReplaceTheLimitByLoss) {
+  const auto measure_packet_interval = [](std::optional<double> grant) {
+    TimePoint now = TimePoint() + 10s;
+    PathLimiter limiter;
+    limiter.set_grant(now, grant);
+    for (int index = 0; index < 100; ++index, now += 1ms) {
+      limiter.handle_outcome(now + 200ms, {.send_time = now, .wire_bytes = kMaxWireBytes},
+                             /*is_lost=*/index % 4 != 0, std::nullopt, /*loss_rate=*/0.75);
+    }
+    const SentPacket packet{.send_time = now + 200ms, .wire_bytes = kMaxWireBytes};
+    limiter.add_packet(packet, 200ms);
+    const TimePoint release_time = limiter.get_release_time();
+    limiter.add_packet(packet, 200ms);
+    return to_seconds(limiter.get_release_time() - release_time);
+  };
+  EXPECT_GT(measure_packet_interval(std::nullopt), kMaxWireBytes / from_mbps(10));
+  EXPECT_NEAR(measure_packet_interval(from_mbps(20)), kMaxWireBytes / from_mbps(20), 1e-5);
+}
+
 /// Eight links of a node whose uplink has 50 Mbit/s.
 struct DownlinkAllocatorTest : testing::Test {
   DownlinkAllocatorTest() {
@@ -129,6 +166,14 @@ TEST_F(DownlinkAllocatorTest, FalseTimestampsOfMostPeersCauseNoGrant) {
   receive_packets(6, 6, /*delayed_count=*/8);
   EXPECT_TRUE(allocator.get_grant(now));
   EXPECT_FALSE(allocator.get_grant(now + 1s));
+}
+
+TEST_F(DownlinkAllocatorTest, RemembersTheCapacityForMinutes) {
+  receive_packets(6, 6, /*delayed_count=*/0);
+  EXPECT_FALSE(allocator.find_capacity(now));
+  receive_packets(6, 6, /*delayed_count=*/8);
+  EXPECT_NEAR(allocator.find_capacity(now + 60s).value_or(0), from_mbps(48), from_mbps(1));
+  EXPECT_FALSE(allocator.find_capacity(now + 600s));
 }
 
 TEST_F(DownlinkAllocatorTest, AnotherFlowsQueueCausesNoGrantOnAnIdleNode) {
