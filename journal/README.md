@@ -13,7 +13,7 @@ Each page records one decision: the problem, the options with their numbers, and
 | Compact blocks and coding | [short-ids](short-ids.md), [erasure-code](erasure-code.md), [symbol-authentication](symbol-authentication.md), [hashing](hashing.md), [pool](pool.md), [reconstruction](reconstruction.md), [reconstruction-passes](reconstruction-passes.md), [block-cpu](block-cpu.md), [cheaper-node](cheaper-node.md) |
 | The stream's schedule | [network-schedule](network-schedule.md), [standing-trees](standing-trees.md), [planner-rules](planner-rules.md), [surplus-symbols](surplus-symbols.md), [false-claims](false-claims.md), [earned-stripes](earned-stripes.md), [fair-shares](fair-shares.md), [fetch](fetch.md) |
 | Drafts | [drafts](drafts.md), [draft-ownership](draft-ownership.md), [early-reading](early-reading.md) |
-| Transport | [rate-control-states](rate-control-states.md), [delivery-estimate](delivery-estimate.md), [downlink-grants](downlink-grants.md), [packet-overhead](packet-overhead.md), [packet-path](packet-path.md), [network-cpu](network-cpu.md), [dtls-and-sockets](dtls-and-sockets.md), [reconnection](reconnection.md) |
+| Transport | [rate-control-states](rate-control-states.md), [delivery-estimate](delivery-estimate.md), [downlink-grants](downlink-grants.md), [slow-downlinks](slow-downlinks.md), [packet-overhead](packet-overhead.md), [packet-path](packet-path.md), [network-cpu](network-cpu.md), [dtls-and-sockets](dtls-and-sockets.md), [reconnection](reconnection.md) |
 | Peers | [discovery](discovery.md), [open-network](open-network.md), [tcp-fallback](tcp-fallback.md) |
 | Synchronisation and overload | [header-tree](header-tree.md), [overload](overload.md), [catch-up](catch-up.md), [disk-rate](disk-rate.md) |
 | Engine and storage | [block-tracker](block-tracker.md), [block-ownership](block-ownership.md), [ledger-decisions-index](ledger-decisions-index.md), [bounded-index](bounded-index.md), [storage](storage.md), [full-disk](full-disk.md), [reservations](reservations.md), [process-limits](process-limits.md), [producer-changes](producer-changes.md) |
