@@ -58,18 +58,20 @@ Bytes reserialize_peer_message(ByteSpan input) {
   return serialize_peer_message(parse_peer_message(input));
 }
 
-/// The payload follows `u8 mask`.
+/// The payload follows `u8 mask`. An odd mask is that of a request for pool transactions.
 void check_fetch_payload_input(ByteSpan input) {
   WireReader reader(input);
-  const FetchRequest request{.kind = RequestKind::kTransactions,
-                             .mask = reader.read_integer<std::uint8_t>("mask")};
+  const ChunkMask mask = reader.read_integer<std::uint8_t>("mask");
+  const FetchRequest request{
+      .kind = mask[0] ? RequestKind::kPoolTransactions : RequestKind::kTransactions, .mask = mask};
   const ChunkContents contents =
       parse_transaction_payload(request, copy_bytes(reader.get_remainder()));
   ChunkMask present;
   for (std::size_t index = 0; index < contents.transactions.size(); ++index) {
     present[index] = !contents.transactions[index].empty();
   }
-  check_property(present == request.mask, "a reply has exactly the requested transactions");
+  check_property((present & ~mask).none(), "a reply has only requested transactions");
+  check_property(mask[0] || present == mask, "a verified reply has every requested transaction");
 }
 
 std::vector<Bytes> make_fetch_payload_seeds() {

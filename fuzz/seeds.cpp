@@ -67,7 +67,8 @@ std::vector<Bytes> make_fetch_seeds() {
            FetchRequest{1, block_id, RequestKind::kShortIds, 1},
            FetchRequest{2, block_id, RequestKind::kTransactions, 0, ~ChunkMask()},
            FetchRequest{3, block_id, RequestKind::kTransactions, 1, ChunkMask(5)},
-           FetchCancellation{3}, FetchRefusal{2}}) {
+           FetchRequest{4, block_id, RequestKind::kPoolTransactions, 1, ChunkMask(5)},
+           ChunkAnnouncement{block_id, {}, true}, FetchCancellation{3}, FetchRefusal{2}}) {
     seeds.push_back(copy_bytes(serialize_fetch_message(message).bytes));
   }
   return seeds;

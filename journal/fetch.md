@@ -43,7 +43,7 @@ loss every row is between 0.81 and 0.90. Three withholders among ten peers lower
 ## Fetching from pools
 
 No option ever enabled `FetchConfig::fetches_from_pools`, and its code is now in `experiments/pool_fetch`;
-[scheduler.md](scheduler.md) has its effect on t95.
+[scheduler.md](scheduler.md) has its effect on t95. [pool-fetch.md](pool-fetch.md) has the design that replaced it.
 The server announces its match first, because a request that arrived before it would
 be refused. The client accepts a pool transaction only if its length and short ID match the manifest,
 and then treats it like a match of its own, so a peer's false match is never blamed.

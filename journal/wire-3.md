@@ -18,6 +18,7 @@ A link uses the highest version that both ends offer. Version 3 changes only the
 | --- | --- |
 | A block streamed whole | The same announcement, descriptors and symbols, without the unsigned fields of version 3 |
 | Segments | Not sent. The peer fetches the block. |
+| A [request for pool transactions](pool-fetch.md), and the announcement of a match | Not sent. The peer supplies verified chunks. |
 | A notice that the ledger has signed | Not sent. The peer gets the block through offers. |
 | Parts, deltas and seals | The same as in 0.5.0 |
 | A header beyond 2,097,152 transactions or 512 MiB | Never sent or listed, because 0.5.0 bans its sender |

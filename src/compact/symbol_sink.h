@@ -25,6 +25,9 @@ struct SymbolDemand {
   /// The part of required_body_count that only serves to reach further check symbols. It is
   /// unnecessary if these are among the symbols that are on their way.
   std::size_t check_wait_count = 0;
+
+  /// Returns true if the sample shows that the match would save fewer bytes than its wait costs.
+  bool is_pool_useless() const { return sampled_miss_fraction >= 0.85; }
 };
 
 /// Every call returns in microseconds; computation runs in jobs. Thread safety: event loop only.

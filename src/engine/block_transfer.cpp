@@ -288,6 +288,9 @@ void BlockTransfer::poll_supplies(TimePoint now) {
   supply_poll_time_ = assemblies.empty() ? kNoDeadline : now + kSupplyPollInterval;
   for (const BlockAssembly* assembly : assemblies) {
     const BlockId& block_id = assembly->get_header().block_id;
+    const LinkSet pool_links = propagation->find_pool_sources(block_id);
+    if (pool_links.none() || tracker_.reserve_memory(block_id))
+      fetcher.fetch_from_pools(now, block_id, pool_links);
     const bool is_supplying = propagation->is_supplying_block(now, block_id) ||
                               draft_receiver_.is_supplying_block(now, assembly->get_header());
     if (tracker_.handle_supply(now, block_id,

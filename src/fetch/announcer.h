@@ -1,7 +1,6 @@
-// Announcements of verified chunks, which let a block pass through a node before it is complete.
+// Announcements of the pool's match and of verified chunks, which let a block pass through a node
+// before it is complete.
 #pragma once
-
-#include <set>
 
 #include "fetch/fetch_context.h"
 #include "fetch/messages.h"
@@ -22,11 +21,18 @@ class ChunkAnnouncer {
   void announce_block(const BlockId& block_id);
 
  private:
+  struct Interest {
+    /// The peer has requested the announcement of the pool's match, and has not been sent it.
+    bool awaits_match = false;
+  };
+
+  /// Sends the part of announcement that interest selects, if there is any.
+  void send_news(LinkId link_id, Interest& interest, ChunkAnnouncement announcement);
   /// Announcements only save time, so a peer whose queue is full loses them.
   void send_announcement(LinkId link_id, const ChunkAnnouncement& announcement);
 
   FetchContext& context_;
-  std::map<LinkId, std::set<BlockId>> interests_;
+  std::map<LinkId, std::map<BlockId, Interest>> interests_;
 };
 
 }  // namespace blockrelay

@@ -46,6 +46,12 @@ std::optional<ReplyPayload> BlockSource::load_payload(TimePoint now, LinkId link
   return build_chunk_payload(request, chunk);
 }
 
+bool BlockSource::can_answer_pool_request(const BlockId& block_id) const {
+  const auto entry = context_.assemblies.find(block_id);
+  return (entry != context_.assemblies.end() && has_pool_match(*entry->second)) ||
+         context_.blocks.find_cached_block(block_id);
+}
+
 void BlockSource::handle_read_result(TimePoint now, const ReadKey& key, DiskRead result) {
   const auto entry = running_reads_.extract(key);
   BLOCKRELAY_CHECK(!entry.empty());

@@ -32,6 +32,9 @@ class BlockSource {
                                            const FetchRequest& request,
                                            std::shared_ptr<DiskRead>& disk_read);
 
+  /// Returns true if the block is in memory, or its assembly has_pool_match.
+  bool can_answer_pool_request(const BlockId& block_id) const;
+
   /// A block and a chunk index, which is absent for the chunk roots.
   using ReadKey = std::pair<BlockId, std::optional<std::uint32_t>>;
   void handle_read_result(TimePoint now, const ReadKey& key, DiskRead result);

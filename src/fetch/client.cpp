@@ -12,6 +12,11 @@ namespace {
 /// The resolution of all client timeouts. The timer runs only while a block is being fetched.
 constexpr Duration kProgressCheckInterval = 20ms;
 
+/// Marks the source of unverified transactions. A correct peer can have a false match.
+constexpr SourceId kPoolSourceFlag = SourceId{1} << 63;
+/// The time for which a peer's pool is not used after it has supplied a false transaction.
+constexpr Duration kFalsePoolBackoff = 10min;
+
 /// Throws InputError if the payload is malformed or its chunk roots contradict the header.
 void add_payload(TimePoint now, BlockDownload& download, SourceId source_id,
                  const FetchRequest& request, Bytes payload) {
@@ -26,6 +31,10 @@ void add_payload(TimePoint now, BlockDownload& download, SourceId source_id,
     download.add_short_ids(now,
                            {request.chunk_index, read_short_ids(reader, count, kMaxShortIdBits)});
   } else {
+    if (request.kind == RequestKind::kPoolTransactions) {
+      source_id |= kPoolSourceFlag;
+      download.record_pool_reply(request);
+    }
     assembly.add_transactions(now, request.chunk_index, source_id,
                               parse_transaction_payload(request, std::move(payload)));
   }
@@ -36,16 +45,17 @@ void add_payload(TimePoint now, BlockDownload& download, SourceId source_id,
 void FetchClient::add_peer(TimePoint now, LinkId link_id) {
   pipelines_.try_emplace(link_id, transport_, link_id, next_source_id_++);
   for (auto& [block_id, block] : blocks_) {
-    if (!block.download.is_fetching() || !is_block_supported(block, link_id)) continue;
+    if (!block.download.is_started() || !is_block_supported(block, link_id)) continue;
     send_interest(block, link_id, InterestLevel::kChunks);
     // Saves the round trip for the peer's held log.
-    block.download.assume_holder(link_id);
+    if (block.download.is_fetching()) block.download.assume_holder(link_id);
   }
   send_requests(now);
 }
 
 void FetchClient::remove_peer(TimePoint now, LinkId link_id) {
   if (auto entry = pipelines_.extract(link_id)) entry.mapped().release_claims();
+  pool_resume_times_.erase(link_id);
   for (auto& [block_id, block] : blocks_) {
     block.download.remove_source(link_id);
     for (LinkSet* links : {&block.interest_links, &block.header_request_links,
@@ -63,6 +73,8 @@ void FetchClient::add_block(BlockAssembly& assembly) {
 void FetchClient::add_holder(TimePoint now, const BlockId& block_id, LinkId link_id) {
   BlockEntry* block = find_block(block_id);
   if (!block) return;
+  if (const auto entry = pipelines_.find(link_id); entry != pipelines_.end())
+    entry->second.end_waiting(now, block_id);
   block->download.add_holder(link_id);
   send_requests(now);
 }
@@ -70,12 +82,42 @@ void FetchClient::add_holder(TimePoint now, const BlockId& block_id, LinkId link
 void FetchClient::start_fetch(TimePoint now, const BlockId& block_id, FetchMode mode) {
   BlockEntry* block = find_block(block_id);
   if (!block || block->download.is_fetching()) return;
-  for (const auto& [link_id, pipeline] : pipelines_) {
-    if (!block->download.is_holder(link_id)) send_interest(*block, link_id, InterestLevel::kChunks);
-  }
+  start_download(*block, InterestLevel::kChunks);
   block->download.start_fetch(now, mode);
-  scheduler_.add_download(block->download);
   send_requests(now);
+}
+
+void FetchClient::fetch_from_pools(TimePoint now, const BlockId& block_id, const LinkSet& links) {
+  BlockEntry* block = find_block(block_id);
+  if (!block || block->download.is_fetching() || (links.none() && !block->download.is_started()))
+    return;
+  start_download(*block, InterestLevel::kChunksAndMatch);
+  std::erase_if(pool_resume_times_, [&](const auto& entry) { return now >= entry.second; });
+  for (auto& [link_id, pipeline] : pipelines_) {
+    SourceUse use = SourceUse::kLastResort;
+    if (links[link_id]) {
+      use = accepts_pool_requests(link_id) && !pool_resume_times_.contains(link_id)
+                ? SourceUse::kPool
+                : SourceUse::kVerifiedChunks;
+    }
+    block->download.set_source_use(link_id, use);
+    if (use != SourceUse::kPool) pipeline.cancel_waiting_requests(block_id);
+  }
+  block->download.start_pool_fetch();
+  send_requests(now);
+}
+
+bool FetchClient::accepts_pool_requests(LinkId link_id) const {
+  return transport_.get_link_statistics(link_id).wire_version >= kMinPoolRequestWireVersion;
+}
+
+void FetchClient::start_download(BlockEntry& block, InterestLevel level) {
+  if (block.download.is_started()) return;
+  for (const auto& [link_id, pipeline] : pipelines_) {
+    if (block.download.is_holder(link_id)) continue;
+    send_interest(block, link_id, accepts_pool_requests(link_id) ? level : InterestLevel::kChunks);
+  }
+  scheduler_.add_download(block.download);
 }
 
 void FetchClient::handle_assembly_update(TimePoint now, const BlockId& block_id,
@@ -88,6 +130,8 @@ void FetchClient::handle_assembly_update(TimePoint now, const BlockId& block_id,
       return outstanding.request.block_id == block_id &&
              !block->download.needs_reply(outstanding.request);
     });
+    if (std::ranges::count(update.faulty_sources, pipeline.get_source_id() | kPoolSourceFlag) > 0)
+      pool_resume_times_[link_id] = now + kFalsePoolBackoff;
     if (std::ranges::count(update.faulty_sources, pipeline.get_source_id()) > 0) {
       block->download.remove_source(link_id);
       actions_.emplace_back(
@@ -138,11 +182,16 @@ void FetchClient::handle_announcement(TimePoint now, LinkId link_id,
     return;
   }
   BlockDownload& download = block->download;
-  if (!download.add_announcement(link_id, announcement)) return;
+  if (!download.add_announcement(now, link_id, announcement)) return;
+  if (RequestPipeline& pipeline = pipelines_.at(link_id); download.has_pool_data(link_id)) {
+    pipeline.end_waiting(now, announcement.block_id);
+  } else {
+    pipeline.cancel_waiting_requests(announcement.block_id);
+  }
   // A sole holder is everybody's bottleneck, so it must not send what this peer can send.
-  if (const auto holder = download.find_sole_holder(); holder && *holder != link_id &&
-                                                       !pipelines_.at(link_id).is_stalled() &&
-                                                       !download.has_refused(link_id)) {
+  if (const auto holder = download.find_sole_holder();
+      holder && *holder != link_id && download.is_fetching() &&
+      !pipelines_.at(link_id).is_stalled() && !download.has_refused(link_id)) {
     pipelines_.at(*holder).cancel_requests([&](const OutstandingRequest& outstanding) {
       return outstanding.claimed_download == &download && outstanding.payload.empty() &&
              outstanding.request.kind == RequestKind::kTransactions &&
@@ -203,7 +252,7 @@ void FetchClient::handle_reply(TimePoint now, const RequestPipeline& pipeline,
   }
   BlockDownload& download = block->download;
   if (reply.payload.empty()) return download.handle_refusal(now, pipeline.get_link_id(), request);
-  if (request.mask.any()) block->supplier_links.set(pipeline.get_link_id());
+  if (request.kind == RequestKind::kTransactions) block->supplier_links.set(pipeline.get_link_id());
   add_payload(now, download, pipeline.get_source_id(), request, std::move(reply.payload));
   download.update_chunk(request.chunk_index);
 }

@@ -21,6 +21,7 @@ class FetchClient {
   void add_block(BlockAssembly& assembly);
   void add_holder(TimePoint now, const BlockId& block_id, LinkId link_id);
   void start_fetch(TimePoint now, const BlockId& block_id, FetchMode mode);
+  void fetch_from_pools(TimePoint now, const BlockId& block_id, const LinkSet& links);
   void set_tip_height(std::uint64_t height) { scheduler_.set_tip_height(height); }
   void handle_assembly_update(TimePoint now, const BlockId& block_id, const AssemblyUpdate& update);
   void remove_block(TimePoint now, const BlockId& block_id);
@@ -48,6 +49,9 @@ class FetchClient {
   /// Returns false if the block exceeds the limits of the link's wire version.
   bool is_block_supported(const BlockEntry& block, LinkId link_id) const;
   void send_interest(BlockEntry& block, LinkId link_id, InterestLevel level);
+  bool accepts_pool_requests(LinkId link_id) const;
+  /// Does nothing if the download has started.
+  void start_download(BlockEntry& block, InterestLevel level);
   /// Answers the header requests once the block's data flows, so an abandoned block does not
   /// spread.
   void relay_header(BlockEntry& block);
@@ -62,6 +66,8 @@ class FetchClient {
   FetchCounters& counters_;
   std::map<BlockId, BlockEntry> blocks_;
   PipelineMap pipelines_;
+  /// For the peers whose pools have supplied a false transaction.
+  std::map<LinkId, TimePoint> pool_resume_times_;
   RequestScheduler scheduler_{pipelines_, counters_};
   SourceId next_source_id_ = 1;
   TimePoint check_time_ = kNoDeadline;

@@ -8,6 +8,13 @@
 
 namespace blockrelay {
 
+/// Returns true if the pool has supplied enough of the block to be worth a peer's requests.
+inline bool has_pool_match(const BlockAssembly& assembly) {
+  const AssemblyStatistics& statistics = assembly.get_statistics();
+  return statistics.matched_time &&
+         4 * statistics.matched_transaction_count >= assembly.get_header().header.transaction_count;
+}
+
 struct FetchContext {
   const BlockLookup& blocks;
   Transport& transport;

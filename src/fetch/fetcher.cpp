@@ -13,8 +13,8 @@ struct Fetcher::State {
   void handle_message(TimePoint now, LinkId link_id, const FetchRequest& request) {
     server.handle_request(now, link_id, request);
   }
-  void handle_message(TimePoint, LinkId link_id, const FetchCancellation& cancellation) {
-    server.handle_cancellation(link_id, cancellation);
+  void handle_message(TimePoint now, LinkId link_id, const FetchCancellation& cancellation) {
+    server.handle_cancellation(now, link_id, cancellation);
   }
   void handle_message(TimePoint now, LinkId link_id, const FetchReplyPart& part) {
     client.handle_reply_part(now, link_id, part);
@@ -68,6 +68,10 @@ void Fetcher::start_fetch(TimePoint now, const BlockId& block_id, FetchMode mode
   state_->client.start_fetch(now, block_id, mode);
 }
 
+void Fetcher::fetch_from_pools(TimePoint now, const BlockId& block_id, const LinkSet& links) {
+  state_->client.fetch_from_pools(now, block_id, links);
+}
+
 void Fetcher::set_tip_height(std::uint64_t height) { state_->client.set_tip_height(height); }
 
 void Fetcher::handle_assembly_update(TimePoint now, const BlockId& block_id,
@@ -75,11 +79,13 @@ void Fetcher::handle_assembly_update(TimePoint now, const BlockId& block_id,
   const auto entry = state_->context.assemblies.find(block_id);
   if (entry == state_->context.assemblies.end()) return;
   state_->announcer.handle_assembly_update(*entry->second, update);
+  state_->server.handle_new_data();
   state_->client.handle_assembly_update(now, block_id, update);
 }
 
 void Fetcher::announce_block(const BlockId& block_id) {
   state_->announcer.announce_block(block_id);
+  state_->server.handle_new_data();
 }
 
 void Fetcher::remove_block(TimePoint now, const BlockId& block_id) {

@@ -88,6 +88,9 @@ class Fetcher {
   /// Requests whatever the assembly lacks, from now until remove_block. A repeated call does
   /// nothing.
   void start_fetch(TimePoint now, const BlockId& block_id, FetchMode mode);
+  /// Requests what the pool lacks of a block that is still spreading, from the pools of links and
+  /// from their verified chunks. A later call replaces links. start_fetch adds all other peers.
+  void fetch_from_pools(TimePoint now, const BlockId& block_id, const LinkSet& links);
   /// The blocks that are nearest above the tip go first.
   void set_tip_height(std::uint64_t height);
   /// Must receive every update. For the last one, find_cached_block must already return the block.

@@ -93,7 +93,7 @@ void write_message(WireWriter& writer, const FetchInterest& interest) {
 void write_message(WireWriter& writer, const ChunkAnnouncement& announcement) {
   write_enum(writer, FetchType::kAnnouncement);
   writer.write_bytes(announcement.block_id);
-  writer.write_varint(0);  // Reserved.
+  writer.write_varint(announcement.has_pool_match);
   for (const auto& [begin, end] : announcement.verified_ranges) {
     writer.write_varint(begin);
     writer.write_varint(end);
@@ -106,10 +106,11 @@ void write_message(WireWriter& writer, const SignedHeader& header) {
 }
 
 FetchRequest read_request(WireReader& reader) {
-  return {reader.read_varint("request_id"), reader.read_array<sizeof(BlockId)>("block_id"),
-          read_enum(reader, "request_kind", RequestKind::kChunkRoots, RequestKind::kTransactions),
-          static_cast<std::uint32_t>(reader.read_varint("chunk_index", kMaxChunkCount - 1)),
-          read_mask(reader)};
+  return {
+      reader.read_varint("request_id"), reader.read_array<sizeof(BlockId)>("block_id"),
+      read_enum(reader, "request_kind", RequestKind::kChunkRoots, RequestKind::kPoolTransactions),
+      static_cast<std::uint32_t>(reader.read_varint("chunk_index", kMaxChunkCount - 1)),
+      read_mask(reader)};
 }
 
 FetchReplyPart read_reply_part(WireReader& reader, bool is_last) {
@@ -121,7 +122,7 @@ FetchReplyPart read_reply_part(WireReader& reader, bool is_last) {
 
 ChunkAnnouncement read_announcement(WireReader& reader) {
   ChunkAnnouncement announcement{reader.read_array<sizeof(BlockId)>("block_id")};
-  reader.read_varint("reserved", 0);
+  announcement.has_pool_match = reader.read_varint("has_pool_match", 1) == 1;
   for (std::uint32_t end = 0; !reader.is_empty();) {
     const std::uint32_t begin =
         check_range("range_begin", reader.read_varint("range_begin"), end, kMaxChunkCount - 1);
@@ -144,9 +145,9 @@ FetchMessage read_message(WireReader& reader) {
     case FetchType::kRefusal:
       return FetchRefusal{reader.read_varint("request_id")};
     case FetchType::kInterest:
-      return FetchInterest{
-          reader.read_array<sizeof(BlockId)>("block_id"),
-          read_enum(reader, "interest_level", InterestLevel::kNone, InterestLevel::kChunks)};
+      return FetchInterest{reader.read_array<sizeof(BlockId)>("block_id"),
+                           read_enum(reader, "interest_level", InterestLevel::kNone,
+                                     InterestLevel::kChunksAndMatch)};
     case FetchType::kAnnouncement:
       return read_announcement(reader);
     case FetchType::kHeader:

@@ -19,6 +19,9 @@ enum class RequestKind : std::uint8_t {
   kShortIds,
   /// Every transaction of the mask, from a verified chunk.
   kTransactions,
+  /// Those transactions of the mask that the server has, verified or not. The request waits there
+  /// for the pool's match.
+  kPoolTransactions,
 };
 
 struct FetchRequest {
@@ -46,7 +49,7 @@ struct FetchRefusal {
 };
 
 /// Selects the announcements that a peer receives. The value 1 is reserved, and acts as kNone.
-enum class InterestLevel : std::uint8_t { kNone = 0, kChunks = 2 };
+enum class InterestLevel : std::uint8_t { kNone = 0, kChunks = 2, kChunksAndMatch = 3 };
 
 struct FetchInterest {
   BlockId block_id{};
@@ -62,9 +65,11 @@ struct ChunkAnnouncement {
   BlockId block_id{};
   /// Ascending and disjoint.
   std::vector<Range> verified_ranges;
+  /// The sender answers kPoolTransactions from now on.
+  bool has_pool_match = false;
 
   /// An announcement of nothing says that the sender does not know the block.
-  bool requests_header() const { return verified_ranges.empty(); }
+  bool requests_header() const { return verified_ranges.empty() && !has_pool_match; }
 };
 
 using FetchMessage = std::variant<FetchRequest, FetchCancellation, FetchReplyPart, FetchRefusal,

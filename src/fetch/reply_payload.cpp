@@ -26,7 +26,7 @@ ReplyPayload::ReplyPayload(const ChunkContents& contents, const ChunkMask& mask)
     const ByteSpan transaction = contents.transactions[index];
     writer.write_varint(transaction.size());
     remaining_pieces_.push_back(ByteSpan(own_bytes_).subspan(piece_offset));
-    remaining_pieces_.push_back(transaction);
+    if (!transaction.empty()) remaining_pieces_.push_back(transaction);
     piece_offset = own_bytes_.size();
   });
   std::ranges::reverse(remaining_pieces_);
@@ -46,6 +46,7 @@ Bytes ReplyPayload::take_part() {
 }
 
 ReplyPayload build_chunk_payload(const FetchRequest& request, const ChunkContents& chunk) {
+  if (request.kind == RequestKind::kPoolTransactions) return {chunk, request.mask};
   if (!chunk.is_verified) return {};
   if (request.kind == RequestKind::kTransactions) return {chunk, request.mask};
   return ReplyPayload(
@@ -56,12 +57,14 @@ ChunkContents parse_transaction_payload(const FetchRequest& request, Bytes paylo
   // The assembly retains the payload until the block is complete.
   if (payload.capacity() > payload.size() * 3 / 2) payload.shrink_to_fit();
   const SharedBytes shared_payload = share_bytes(std::move(payload));
-  ChunkContents contents{.owner = shared_payload.owner, .is_verified = true};
+  ChunkContents contents{.owner = shared_payload.owner,
+                         .is_verified = request.kind == RequestKind::kTransactions};
   contents.transactions.reserve(kChunkTransactionCount);
   WireReader reader(shared_payload.bytes);
   visit_set_bits(request.mask, [&](std::size_t index) {
-    const std::size_t length = check_range(
-        "transaction_length", reader.read_varint("transaction_length"), 1, kMaxTransactionBytes);
+    const std::size_t length =
+        check_range("transaction_length", reader.read_varint("transaction_length"),
+                    contents.is_verified ? 1 : 0, kMaxTransactionBytes);
     contents.transactions.resize(index);
     contents.transactions.push_back(reader.read_bytes("transaction", length));
   });

@@ -28,10 +28,11 @@ class ReplyPayload {
   std::vector<ByteSpan> remaining_pieces_;
 };
 
-/// Answers a kShortIds or kTransactions request. The result is empty unless chunk is verified.
+/// Answers a request for a chunk's data. Except for kPoolTransactions, the result is empty unless
+/// chunk is verified.
 ReplyPayload build_chunk_payload(const FetchRequest& request, const ChunkContents& chunk);
 
-/// Parses the reply to a kTransactions request. Throws InputError.
+/// Parses the reply to a kTransactions or kPoolTransactions request. Throws InputError.
 ChunkContents parse_transaction_payload(const FetchRequest& request, Bytes payload);
 
 /// Returns the size that no reply for a valid block exceeds.

@@ -77,6 +77,8 @@ TimePoint RequestPipeline::estimate_finish_time(TimePoint now) const {
   const Duration min_rtt = get_min_rtt();
   std::size_t arrived_bytes = requests_.front().payload.size() + get_undelivered_bytes();
   TimePoint finish_time = now;
+  if (const BlockDownload* download = requests_.back().claimed_download; is_waiting_ && download)
+    finish_time += download->get_match_lateness(now);
   for (const OutstandingRequest& request : requests_) {
     const std::size_t covered_bytes = std::min(arrived_bytes, request.estimated_bytes);
     arrived_bytes -= covered_bytes;
@@ -86,7 +88,8 @@ TimePoint RequestPipeline::estimate_finish_time(TimePoint now) const {
   return finish_time;
 }
 
-void RequestPipeline::send_request(TimePoint now, OutstandingRequest request) {
+void RequestPipeline::send_request(TimePoint now, OutstandingRequest request, bool is_waiting) {
+  is_waiting_ = is_waiting;
   if (requests_.empty()) progress_deadline_ = now + get_progress_timeout();
   if (now >= last_request_time_ + kBaseRttLifetime) base_rtt_ = Duration::max();
   base_rtt_ = std::min(base_rtt_, get_min_rtt());
@@ -100,6 +103,20 @@ void RequestPipeline::send_request(TimePoint now, OutstandingRequest request) {
   requests_by_id_[sent.request_id] = &sent;
 }
 
+void RequestPipeline::end_waiting(TimePoint now, const BlockId& block_id) {
+  if (!is_waiting() || requests_.front().request.block_id != block_id) return;
+  is_waiting_ = false;
+  for (OutstandingRequest& request : requests_)
+    request.send_time = std::max(request.send_time, now - get_min_rtt());
+  sample_time_ = now;
+  progress_deadline_ = now + get_progress_timeout();
+}
+
+void RequestPipeline::cancel_waiting_requests(const std::optional<BlockId>& block_id) {
+  if (is_waiting() && (!block_id || requests_.front().request.block_id == block_id))
+    cancel_requests([](const OutstandingRequest&) { return true; });
+}
+
 RequestPipeline::RequestList RequestPipeline::add_reply_part(TimePoint now,
                                                              const FetchReplyPart& part) {
   RequestList ended;
@@ -109,6 +126,7 @@ RequestPipeline::RequestList RequestPipeline::add_reply_part(TimePoint now,
     record_progress(now, byte_count);
     return ended;
   }
+  end_waiting(now, requests_.front().request.block_id);
   const auto end_oldest_request = [&] {
     outstanding_bytes_ -= requests_.front().estimated_bytes;
     requests_.front().release_claim();
@@ -160,7 +178,7 @@ void RequestPipeline::release_claims() {
 }
 
 bool RequestPipeline::check_progress(TimePoint now) {
-  if (requests_.empty()) return false;
+  if (requests_.empty() || is_waiting_) return false;
   sample_rate(now, 0);
   const TimePoint deadline =
       std::max(progress_deadline_, requests_.front().send_time + get_progress_timeout());
@@ -197,7 +215,7 @@ void RequestPipeline::sample_rate(TimePoint now, std::size_t delivered_bytes) {
   const double arrived_bytes = static_cast<double>(delivered_bytes + out_of_order_bytes) -
                                std::exchange(sampled_out_of_order_bytes_, out_of_order_bytes);
   const TimePoint previous_time = std::exchange(sample_time_, now);
-  if (requests_.empty()) return;
+  if (requests_.empty() || is_waiting_) return;
   const TimePoint due_time = requests_.front().send_time + get_base_rtt();
   if (now < due_time) return;
   rate_estimator_.add_sample(arrived_bytes, now - std::max(previous_time, due_time),

@@ -41,6 +41,9 @@ class RequestPipeline {
   /// The caller may change only the claims.
   RequestList& get_requests() { return requests_; }
   bool is_stalled() const { return is_stalled_; }
+  /// Returns true while the requests wait at the peer for its match. They are all for one block,
+  /// and count neither for a timeout nor for the rate.
+  bool is_waiting() const { return is_waiting_ && !requests_.empty(); }
   std::size_t get_outstanding_bytes() const { return outstanding_bytes_; }
   Duration get_min_rtt() const;
   bool has_window_space() const;
@@ -53,7 +56,10 @@ class RequestPipeline {
   Duration get_progress_timeout() const;
 
   /// Assigns the request_id and send_time.
-  void send_request(TimePoint now, OutstandingRequest request);
+  void send_request(TimePoint now, OutstandingRequest request, bool is_waiting = false);
+  /// These two do nothing unless the requests are waiting, and are for block_id if that is given.
+  void end_waiting(TimePoint now, const BlockId& block_id);
+  void cancel_waiting_requests(const std::optional<BlockId>& block_id = {});
   /// Returns the requests that part ends, in order, with their claims released. Replies are
   /// ordered, so all but the last were skipped by the peer. A refusal is a last part without
   /// payload.
@@ -107,6 +113,7 @@ class RequestPipeline {
   TimePoint progress_deadline_;
   std::optional<TimePoint> last_reply_time_;
   bool is_stalled_ = false;
+  bool is_waiting_ = false;
 };
 
 }  // namespace blockrelay

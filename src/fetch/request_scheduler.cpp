@@ -17,6 +17,8 @@ constexpr double kMaxRateRatio = 32;
 }  // namespace
 
 void RequestScheduler::add_download(BlockDownload& download) {
+  // They would delay the requests for this block.
+  for (auto& [link_id, pipeline] : pipelines_) pipeline.cancel_waiting_requests();
   downloads_.insert(downloads_.begin(), {&download});
   sort_downloads();
 }
@@ -144,12 +146,14 @@ void RequestScheduler::replace_slow_requests(TimePoint now) {
 }
 
 bool RequestScheduler::send_next_request(TimePoint now, RequestPipeline& pipeline) {
+  const bool may_wait = downloads_.size() == 1 && !pipeline.is_stalled() &&
+                        (pipeline.get_requests().empty() || pipeline.is_waiting());
   // A sample is small, and decides how its block is requested when its turn comes.
   for (const bool requires_sample : {true, false}) {
     for (auto entry = downloads_.begin(); entry != downloads_.end(); ++entry) {
       if (requires_sample && !entry->download->has_unrequested_sample()) continue;
-      const auto request = entry->download->select_request(now, pipeline.get_link_id(),
-                                                           pipeline.get_target_reply_bytes());
+      const auto request = entry->download->select_request(
+          now, pipeline.get_link_id(), pipeline.get_target_reply_bytes(), may_wait);
       if (!request) continue;
       send_request(now, pipeline, *entry->download, *request);
       std::rotate(entry, entry + 1,
@@ -165,12 +169,15 @@ void RequestScheduler::send_request(TimePoint now, RequestPipeline& pipeline,
                                     unsigned replacement_count) {
   ++counters_.sent_request_count;
   const bool has_claim = !pipeline.is_stalled() && download.claim_request(request);
+  const FetchRequest adapted = download.adapt_request(pipeline.get_link_id(), request);
   pipeline.send_request(now,
-                        {.request = request,
+                        {.request = adapted,
                          .claimed_download = has_claim ? &download : nullptr,
                          .estimated_bytes = download.estimate_reply_bytes(request),
                          .max_payload_bytes = get_max_payload_bytes(download.get_header(), request),
-                         .replacement_count = replacement_count});
+                         .replacement_count = replacement_count},
+                        adapted.kind == RequestKind::kPoolTransactions &&
+                            !download.has_pool_data(pipeline.get_link_id()));
 }
 
 /// Prefers the end of the longest queue, whose reply is due last.

@@ -41,15 +41,35 @@ void FetchServer::handle_request(TimePoint now, LinkId link_id, const FetchReque
   const std::uint64_t number = has_priority ? kAuditRequestNumber : ++request_count_;
   queue.requests[number].request = request;
   queue.numbers_by_id.emplace(request.request_id, number);
-  if (queue.requests.size() == 1) serve_queue(now, link_id, queue);
+  const bool is_prompt = request.kind != RequestKind::kPoolTransactions;
+  if (is_prompt && !has_priority) queue.latest_prompt_number = number;
+  if (queue.requests.size() == 1) {
+    serve_queue(now, link_id, queue);
+  } else if (is_prompt) {
+    poll_time_ = std::min(poll_time_, now + kQueuePollInterval);
+  }
 }
 
-void FetchServer::handle_cancellation(LinkId link_id, const FetchCancellation& cancellation) {
+void FetchServer::handle_cancellation(TimePoint now, LinkId link_id,
+                                      const FetchCancellation& cancellation) {
   RequestQueue& queue = queues_[link_id];
   const auto entry = queue.numbers_by_id.lower_bound({cancellation.request_id, 0});
   if (entry == queue.numbers_by_id.end() || entry->first != cancellation.request_id) return;
   queue.requests.erase(entry->second);
   queue.numbers_by_id.erase(entry);
+  if (!queue.requests.empty()) poll_time_ = std::min(poll_time_, now + kQueuePollInterval);
+}
+
+void FetchServer::handle_new_data() {
+  if (std::ranges::any_of(queues_,
+                          [](const auto& entry) { return !entry.second.requests.empty(); }))
+    poll_time_ = kDistantPast;
+}
+
+bool FetchServer::awaits_match(const RequestQueue& queue, std::uint64_t number) const {
+  const QueuedRequest& queued = queue.requests.at(number);
+  return number > queue.latest_prompt_number && !queued.payload &&
+         !source_.can_answer_pool_request(queued.request.block_id);
 }
 
 void FetchServer::handle_read_result(TimePoint now, const BlockSource::ReadKey& key,
@@ -100,7 +120,8 @@ void FetchServer::serve_queue(TimePoint now, LinkId link_id, RequestQueue& queue
       queue.requests.erase(oldest);
     }
   }
-  if (!queue.requests.empty()) poll_time_ = std::min(poll_time_, now + kQueuePollInterval);
+  if (!queue.requests.empty() && !awaits_match(queue, queue.requests.begin()->first))
+    poll_time_ = std::min(poll_time_, now + kQueuePollInterval);
 }
 
 void FetchServer::load_payloads(TimePoint now, LinkId link_id, RequestQueue& queue) {
@@ -109,6 +130,7 @@ void FetchServer::load_payloads(TimePoint now, LinkId link_id, RequestQueue& que
     if (loaded_count >=
         (loaded_bytes < kMaxReadAheadBytes ? kMaxReadAheadCount : kMinReadAheadCount))
       break;
+    if (awaits_match(queue, number)) break;
     if (!queued.payload) {
       queued.payload = source_.load_payload(now, link_id, queued.request, queued.disk_read);
     }

@@ -9,7 +9,9 @@ namespace blockrelay {
 
 /// Answers each link's audit first, and its other requests in order. A request waits unanswered
 /// while the link's transport queue is full, so a peer that reads slowly occupies bounded memory,
-/// and can still cancel it.
+/// and can still cancel it. A request for pool transactions also waits for the pool's match, until
+/// a request of another kind follows it. Rationale: the reply then leaves a round trip sooner than
+/// after an announcement, and no block that never arrives can block the link.
 class FetchServer {
  public:
   /// context must outlive this object.
@@ -22,7 +24,9 @@ class FetchServer {
   void remove_peer(LinkId link_id);
   /// Throws InputError beyond kMaxOutstandingRequestCount.
   void handle_request(TimePoint now, LinkId link_id, const FetchRequest& request);
-  void handle_cancellation(LinkId link_id, const FetchCancellation& cancellation);
+  void handle_cancellation(TimePoint now, LinkId link_id, const FetchCancellation& cancellation);
+  /// An assembly or the cache has changed, so waiting requests may have an answer.
+  void handle_new_data();
   void handle_read_result(TimePoint now, const BlockSource::ReadKey& key, DiskRead result);
   void handle_timeout(TimePoint now);
   TimePoint get_next_deadline() const { return std::min(poll_time_, retention_end_time_); }
@@ -38,7 +42,11 @@ class FetchServer {
     std::map<std::uint64_t, QueuedRequest> requests;
     /// Pairs each request_id with that number, so that a cancellation takes logarithmic time.
     std::set<std::pair<std::uint64_t, std::uint64_t>> numbers_by_id;
+    /// Of the latest request that cannot wait for a match. No earlier one does.
+    std::uint64_t latest_prompt_number = 0;
   };
+
+  bool awaits_match(const RequestQueue& queue, std::uint64_t number) const;
 
   void serve_all_queues(TimePoint now);
   void serve_queue(TimePoint now, LinkId link_id, RequestQueue& queue);

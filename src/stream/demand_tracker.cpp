@@ -322,7 +322,10 @@ void DemandTracker::update_symbol_rate(TimePoint now) {
 bool DemandTracker::is_completion_expected(TimePoint now, double other_symbol_rate) const {
   if (demand_.phase == Phase::kFailed) return false;
   if (demand_.phase == Phase::kMatching || demand_.phase == Phase::kDecoding) return true;
-  if (is_outlier_ && measured_need_) return false;
+  // Until then, the peers' pools supply an outlier.
+  if (is_outlier_ && measured_need_ &&
+      (state_.segment || state_.is_background || state_.are_most_peers_complete()))
+    return false;
   if (now < state_.precedence.turn_time + kFetchDuration) return true;
   if (now < std::min(state_.overload_end_time, last_progress_time_ + kOverloadedDataTimeout))
     return true;

@@ -35,6 +35,7 @@ class DemandTracker {
   /// Recomputes the limits and the progress rate.
   void update_limits(TimePoint now);
 
+  const SymbolDemand& get_symbol_demand() const { return demand_; }
   SymbolDemand::Phase get_phase() const { return demand_.phase; }
   bool is_complete() const { return demand_.phase >= SymbolDemand::Phase::kDecoding; }
   bool needs_manifest() const { return demand_.phase == SymbolDemand::Phase::kAwaitingManifest; }

@@ -8,6 +8,7 @@
 #include "block/list_segment.h"
 #include "stream/datagram_router.h"
 #include "stream/parameters.h"
+#include "stream/pool_sources.h"
 #include "stream/publish_queue.h"
 
 namespace blockrelay {
@@ -183,6 +184,12 @@ class StreamPropagation final : public Propagation {
           std::min(other.stream->get_demand().get_symbol_rate(), 2 * demand.get_symbol_rate());
     }
     return demand.is_completion_expected(now, other_symbol_rate);
+  }
+
+  LinkSet find_pool_sources(const BlockId& block_id) const override {
+    const StreamEntry* entry = streams_.find_entry(block_id);
+    if (entry == nullptr || entry->finish_time) return {};
+    return blockrelay::find_pool_sources(entry->stream->get_state(), entry->stream->get_demand());
   }
 
   void handle_message(TimePoint now, LinkId link_id, ByteSpan message) override {

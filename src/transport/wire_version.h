@@ -16,6 +16,8 @@ constexpr WireVersion kMaxWireVersion = 3;
 constexpr WireVersion kMinSegmentWireVersion = 3;
 /// An earlier version knows only the first three packet flags.
 constexpr WireVersion kMinGrantWireVersion = 3;
+/// An earlier version bans the sender of a request for pool transactions.
+constexpr WireVersion kMinPoolRequestWireVersion = 3;
 
 /// The record of a packet is a header, the packet and a tag.
 constexpr std::size_t kLongRecordHeaderBytes = 13, kShortRecordHeaderBytes = 4;

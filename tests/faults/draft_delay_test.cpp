@@ -164,6 +164,8 @@ TEST_F(DraftDelayDuringFetch, BlockDoesNotWaitForAnUnusedPartThatHasYieldedAtARe
   publish_missed_block(network);
   start_relay_fetch(network);
   network.events.advance_time(1800ms);
+  // The receiver's pool is empty, so it fetches a drafted block. It must fetch this one too.
+  network.correct_nodes.back().exchanges_datagrams = false;
   const double undrafted_ms = measure_receiver_ms(network);
   start_relay_fetch(*this);
   append_part(create_draft(1, unrelated_transactions), transactions);

@@ -48,7 +48,7 @@ TEST_F(FetchServerTest, LimitsTheReadsOfASubnetThatCancelsAndReconnects) {
   for (LinkId link_id = 0; now < TimePoint(11s); link_id = get_next_generation(link_id)) {
     server.add_peer(now, link_id, /*network_group=*/1);
     send_request(link_id);
-    server.handle_cancellation(link_id, {request_id});
+    server.handle_cancellation(now, link_id, {request_id});
     server.remove_peer(link_id);
     run_disk();
   }
@@ -73,7 +73,7 @@ TEST_F(FetchServerTest, ACancellationRemovesOnlyItsRequest) {
   server.add_peer(now, kCorrectLink, /*network_group=*/1);
   for (int index = 0; index < 3; ++index) send_request(kCorrectLink);
   for (const std::uint64_t cancelled_id : {0, 2, 2, 99})
-    server.handle_cancellation(kCorrectLink, {cancelled_id});
+    server.handle_cancellation(now, kCorrectLink, {cancelled_id});
   for (int index = 0; index < 10; ++index) run_disk();
   const auto parts = transport.get_messages<FetchReplyPart>(kCorrectLink);
   ASSERT_EQ(parts.size(), 2);
@@ -88,7 +88,7 @@ TEST_F(FetchServerTest, RequestIdsAffectOnlyTheirSendersRequests) {
     request_id = 0;
     send_request(link_id);
   }
-  for (int index = 0; index < 3; ++index) server.handle_cancellation(0, {request_id});
+  for (int index = 0; index < 3; ++index) server.handle_cancellation(now, 0, {request_id});
   for (int index = 0; index < 10; ++index) run_disk();
   EXPECT_TRUE(transport.messages[0].empty());
   EXPECT_EQ(transport.messages[kCorrectLink].size(), 1);

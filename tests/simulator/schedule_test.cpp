@@ -59,6 +59,23 @@ TEST(Schedule, SmallBlocksOnLongLinksArriveNearTheLimit) {
     EXPECT_LT(block.at("t95_ms"), 1.7 * block.at("limit_ms").get<double>());
 }
 
+TEST(Schedule, EmptyPoolsReceiveTransactionsBeforeTheirPeersHoldTheBlock) {
+  const nlohmann::json report =
+      simulate_report({.network = {.node_count = 30, .rtt_ms = {100, 250}, .scale = 8},
+                       .workload = {.block_count = 2,
+                                    .block_bytes = 16'000'000,
+                                    .transaction_count = 75'000,
+                                    .cold_node_percent = 10}});
+  for (const auto& block : report.at("blocks")) {
+    const auto& stages = block.at("receiver_stages");
+    const auto stage = std::ranges::find(stages, "first_fetched", [](const auto& entry) {
+      return entry.at("name").template get<std::string>();
+    });
+    ASSERT_NE(stage, stages.end());
+    EXPECT_LT(stage->at("p50_ms"), block.at("t50_ms"));
+  }
+}
+
 TEST(Schedule, ABurstArrivesInOrderWithoutAFetch) {
   const nlohmann::json report =
       simulate_report({.network = {.node_count = 40, .uplink_mbps = {50, 50}, .scale = 16},
