@@ -1,6 +1,7 @@
-// Frame files, the pool log's frames and reference files.
+// Frame files, the pool log's frames, reference files and the commit log.
 #include "fuzz/fuzz_target.h"
 #include "fuzz/seeds.h"
+#include "storage/disk_block_store.h"
 #include "storage/reference_file.h"
 #include "testnet/disk/memory_file_system.h"
 
@@ -108,10 +109,44 @@ void check_reference_file_input(ByteSpan input) {
                     "the resolved list is the one that the header commits to");
 }
 
+std::vector<Bytes> make_commit_log_seeds() {
+  MemoryFileSystem disk(1);
+  const SignedHeader& header = *get_seed_block();
+  DiskBlockStore store({.data_directory = "/data",
+                        .chain_id = header.header.chain_id,
+                        .event_epoch = 1,
+                        .initial_log_sequence = 1},
+                       disk);
+  const BlockEvent event{BlockState::kHeld, header.block_id, header.header.parent_id, 1};
+  store.append_events({&event, 1}, {&header, 1});
+  store.reject_block(header.block_id);
+  store.prune_blocks(2);
+  const auto file = disk.open_file(CommitLog(disk, "/data/blocks", 0).get_path(), OpenMode::kRead);
+  return {serialize_operations(read_frame_payloads(*file, kCommitLogMagic))};
+}
+
+/// The input has the payloads, so that their checksums are valid.
+void check_commit_log_input(ByteSpan input) {
+  MemoryFileSystem disk(1);
+  disk.create_directory("/data/blocks");
+  const auto file = disk.open_file("/data/blocks/1.commits", OpenMode::kReadWrite);
+  write_frame_payloads(*file, FrameWriter::begin_file(*file, kCommitLogMagic),
+                       parse_operations(input));
+  const auto read_totals = [&] { return IndexWriter({"/data"}, disk).get_totals(); };
+  try {
+    const IndexTotals totals = read_totals();
+    IndexFiles::remove_files(disk, "/data/index.sqlite");
+    check_property(read_totals() == totals, "a second rebuild gives the same totals");
+  } catch (const StorageError& error) {
+    throw InputError(error.what());
+  }
+}
+
 }  // namespace
 
 std::vector<FuzzTarget> get_pool_log_targets() {
-  return {{"frame_file", check_frame_file_input, make_frame_file_seeds},
+  return {{"commit_log", check_commit_log_input, make_commit_log_seeds, /*test_input_count=*/100},
+          {"frame_file", check_frame_file_input, make_frame_file_seeds},
           {"pool_log_frame", check_pool_log_frame_input, make_pool_log_frame_seeds},
           {"reference_file", check_reference_file_input, make_reference_file_seeds}};
 }

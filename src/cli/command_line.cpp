@@ -9,6 +9,7 @@
 #include "daemon/data_directory.h"
 #include "daemon/directory_owner.h"
 #include "runtime/version.h"
+#include "storage/store_repair.h"
 
 namespace blockrelay {
 namespace {
@@ -27,6 +28,7 @@ class CommandLine {
     program_.require_subcommand(0, 1);
     add_setup_commands();
     add_run_command(extensions);
+    add_storage_commands();
     add_client_commands();
     add_decision_commands();
   }
@@ -142,6 +144,29 @@ class CommandLine {
     });
   }
 
+  /// Returns the data directory, unless the command would create it or files of the wrong owner.
+  const std::string& get_initialized_directory() const {
+    check_directory_owner(arguments_.data_directory, DirectoryUse::kRun);
+    get_existing_path(arguments_.data_directory, kStreamKeySuffix);
+    return arguments_.data_directory;
+  }
+
+  void add_storage_commands() {
+    add_node_command("recover", "Replace a stopped node's lost or damaged commit log")
+        ->callback([this] {
+          recover_store(get_initialized_directory());
+          write_standard_output(
+              "The next start verifies and holds the block files that had no record. Check the "
+              "producers, and repeat the ledger's latest decisions.\n");
+        });
+    add_node_command("wipe",
+                     "Delete a stopped node's blocks, events and decisions; keep its "
+                     "keys and producers")
+        ->callback([this] { wipe_store(get_initialized_directory(), should_keep_blocks_); })
+        ->add_flag("--keep-blocks", should_keep_blocks_,
+                   "Let the next start hold the block files again, with new events");
+  }
+
   void add_client_commands() {
     CLI::App* publish = add_client_command(
         "publish", "Publish a transaction list as a block, and print its ID", run_publish_command);
@@ -217,6 +242,7 @@ class CommandLine {
   std::string config_path_;
   bool should_create_new_key_ = false;
   bool should_initialize_ = false;
+  bool should_keep_blocks_ = false;
   ConfigOverrides overrides_;
 };
 

@@ -172,7 +172,7 @@ void NodeEngine::replace_producer_set(TimePoint, const ProducerSet& producers,
     if (is_new) peers_.handle_producer_change(change);
   };
   chain_.decisions.save_producers(
-      producers, apply_producers,
+      producers, change, apply_producers,
       [callback = std::move(callback)](TimePoint now, const DecisionResult& result) {
         callback(now, result.message);
       });

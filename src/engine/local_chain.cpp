@@ -118,8 +118,8 @@ void LocalChain::lower_prune_height(TimePoint now, std::uint64_t below_height,
         {DecisionResult::Status::kConflict,
          fmt::format(
              "from_height={} must be above checkpoint={}, because the node neither fetches nor "
-             "imports lower blocks; to accept them, rebuild the index with a lower checkpoint or "
-             "none",
+             "imports lower blocks; to accept them, run `blockrelay wipe --keep-blocks`, and start "
+             "with a lower checkpoint or none",
              below_height, format_checkpoint(root))});
   }
   decisions.lower_prune_height(below_height, std::move(callback));

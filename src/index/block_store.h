@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 
+#include "base/best_effort.h"
 #include "block/block.h"
 #include "index/early_write.h"
 #include "index/pool_log.h"
@@ -127,7 +128,7 @@ struct StoredState {
   std::vector<BlockReference> damaged_blocks;
   /// A block is pruned if its height is below this.
   std::uint64_t prune_height = 0;
-  /// The latest value of each write_record name.
+  /// The latest value of each write_record name. An empty one may be absent.
   std::map<std::string, Bytes, std::less<>> records;
 };
 
@@ -136,6 +137,16 @@ class StorageError : public std::runtime_error {
  public:
   using std::runtime_error::runtime_error;
 };
+
+/// Runs an operation that a later call repeats. Returns false if it lacked memory or the disk
+/// failed.
+bool try_storage_operation(const auto& operation) {
+  try {
+    return try_allocating(operation);
+  } catch (const StorageError&) {
+    return false;
+  }
+}
 
 /// The contents of a block are missing or do not match its header.
 class DamagedBlockError : public StorageError {
@@ -172,7 +183,7 @@ class BlockStore {
   virtual std::uint64_t read_available_bytes() = 0;
 
   /// Creates or replaces the block's contents. Contents without a kHeld event are not part of the
-  /// state, and start-up may remove them.
+  /// state.
   virtual void write_block(const BlockPtr& block) = 0;
   /// Does not block. The result may outlive the store, but must not be called then.
   virtual std::shared_ptr<EarlyWrite> begin_early_write() = 0;
@@ -197,6 +208,8 @@ class BlockStore {
   /// Replaces a value that only the engine interprets: the producer set, the peer cursors, the
   /// address book or the checkpoint.
   virtual void write_record(std::string_view name, ByteSpan value) = 0;
+  /// Extends that value, and writes only bytes.
+  virtual void append_to_record(std::string_view name, ByteSpan bytes) = 0;
 
   // Each decision is one transaction, deletes no file, and is idempotent. Its cost is proportional
   // to the blocks above the fork point or below the rejected block, not to the chain's length.

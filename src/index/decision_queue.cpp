@@ -63,6 +63,8 @@ DecisionQueue::DecisionQueue(BlockIndex& index, StoreClient& store, BlockWriter&
       retain_height_count_(retain_height_count),
       is_being_published_(std::move(is_being_published)),
       finality_tip_height_(index.get_tip().height),
+      producer_record_bytes_(
+          std::make_shared<std::size_t>(get_record(state, kProducersRecord).size())),
       has_garbage_(state.totals.held_count > 0) {
   if (WireReader reader(get_record(state, kUndoCountRecord)); !reader.is_empty()) {
     undo_count_ = reader.read_varint("undo_count");
@@ -142,10 +144,19 @@ void DecisionQueue::undo_rejection(const BlockId& block_id, DecisionCallback cal
 }
 
 void DecisionQueue::save_producers(const ProducerSet& producers,
+                                   const std::optional<ProducerChange>& change,
                                    std::function<void()> apply_producers,
                                    DecisionCallback callback) {
-  const auto apply = [producers](BlockStore& store, Effects&) {
-    store.write_record(kProducersRecord, producers.serialize_record());
+  const auto apply = [=, record_bytes = producer_record_bytes_](BlockStore& store, Effects&) {
+    // A failed write may have taken effect.
+    const std::size_t saved_bytes = std::exchange(*record_bytes, 0);
+    // Replacing the record only at twice its entries' size keeps the mean cost that of a change.
+    const bool appends = change && saved_bytes > 0 &&
+                         saved_bytes < 2 * sizeof(Producer) * producers.get_producers().size();
+    const Bytes bytes = appends ? change->serialize_record() : producers.serialize_record();
+    appends ? store.append_to_record(kProducersRecord, bytes)
+            : store.write_record(kProducersRecord, bytes);
+    *record_bytes = (appends ? saved_bytes : 0) + bytes.size();
   };
   enqueue_decision({.apply = apply,
                     .callback = std::move(callback),

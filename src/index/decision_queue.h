@@ -40,9 +40,10 @@ class DecisionQueue : public ActionQueue<AppliedDecision, FinishedDecision> {
                 DecisionCallback callback);
   void reject_block(const BlockId& block_id, DecisionCallback callback);
   void undo_rejection(const BlockId& block_id, DecisionCallback callback);
-  /// apply_producers runs after a successful write, before the next index update.
-  void save_producers(const ProducerSet& producers, std::function<void()> apply_producers,
-                      DecisionCallback callback);
+  /// apply_producers runs after a successful write, before the next index update. change, if given,
+  /// leads from the saved set to producers.
+  void save_producers(const ProducerSet& producers, const std::optional<ProducerChange>& change,
+                      std::function<void()> apply_producers, DecisionCallback callback);
   /// Calls callback after the queued decisions have taken effect.
   void await_decisions(DecisionCallback callback);
   /// Returns true if a queued decision may exclude a block at height.
@@ -104,6 +105,8 @@ class DecisionQueue : public ActionQueue<AppliedDecision, FinishedDecision> {
   std::uint64_t saved_finalized_height_ = 0;
   bool has_finality_moved_ = false;
   std::uint64_t undo_count_ = 0;
+  /// The size of the saved producer record, or 0 if it must be replaced. Only decisions use it.
+  std::shared_ptr<std::size_t> producer_record_bytes_;
   std::list<Decision> decisions_;
   bool is_decision_running_ = false;
   /// The store may have garbage that no running job has seen.

@@ -20,6 +20,9 @@ struct Producer {
 struct ProducerChange {
   std::vector<Producer> added_producers;
   std::vector<PublicKey> removed_keys;
+
+  /// Returns the bytes to append to a set's record.
+  Bytes serialize_record() const;
 };
 
 /// A key may have several height ranges. The entries are immutable, and a copy shares them, so any
@@ -31,7 +34,7 @@ class ProducerSet {
 
   /// Throws InputError for an empty height range or more than kMaxProducerCount entries.
   explicit ProducerSet(std::vector<Producer> producers);
-  /// Reverses serialize_record. Throws InputError.
+  /// Parses the result of serialize_record, followed by any number of changes. Throws InputError.
   static ProducerSet parse_record(ByteSpan record);
 
   /// Ignores the removal of an unknown key and the addition of an existing entry. Throws as the
@@ -52,6 +55,9 @@ class ProducerSet {
     std::vector<Producer> sorted_producers;
     Hash digest;
   };
+
+  ProducerSet() = default;
+  void set_entries(std::vector<Producer> producers, std::vector<Producer> sorted_producers);
 
   std::shared_ptr<const Entries> entries_;
 };

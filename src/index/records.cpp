@@ -39,7 +39,7 @@ void check_root_keeps_decisions(BlockStore& store, const BlockReference& root,
   };
   const std::optional<StoredBlock> entry = store.find_entry(totals.root.block_id);
   if (totals.finalized != totals.root || (entry && entry->state == BlockState::kDelivered)) {
-    check_block(totals.finalized, "finalized_id", "rebuild the index");
+    check_block(totals.finalized, "finalized_id", "run `blockrelay wipe --keep-blocks`");
   }
   if (totals.head == totals.root) return;
   check_block(totals.head, "head_id",

@@ -8,6 +8,7 @@
 #include "runtime/buffer_prefaulter.h"
 #include "runtime/key_files.h"
 #include "runtime/network_driver.h"
+#include "runtime/producer_limits.h"
 #include "runtime/result_promise.h"
 #include "stream/stream_propagation.h"
 
@@ -79,23 +80,15 @@ NodeRuntime::NodeRuntime(const RelayConfig& config, const NodeExtensions& extens
           compute_chain_id(config.chain), get_max_upload_rate(config), event_loop_, logger_)),
       engine_config_(make_engine_config(config, get_node_id(), stream_key_)) {
   get_simd_level();  // Reports an invalid BLOCKRELAY_SIMD here instead of in a job.
-  apply_producer_limits();
+  migrate_producer_limits(config.data_directory, config.producers, store_);
+  if (const std::size_t file_count = store_.count_unrecorded_files(); file_count > 0) {
+    logger_.write_log(LogSeverity::kWarning, "ignoring block files that the commit log lacks",
+                      {{"file_count", std::to_string(file_count)},
+                       {"remedy", "none after a crash; after a restore, `blockrelay recover`"}});
+  }
   start_engine();
   buffer_prefaulter_ = start_buffer_prefaulter(*this);
   network_thread_ = std::thread([this] { run_network_thread(); });
-}
-
-void NodeRuntime::apply_producer_limits() {
-  const auto ledger_producers = producer_limits_.recover_producers(store_);
-  if (!ledger_producers) {
-    engine_config_.producers = producer_limits_.list_producers();
-    return;
-  }
-  try {
-    producer_limits_.save_limits(store_, *ledger_producers);
-  } catch (const StorageError& error) {
-    logger_.write_limited_log(LogSeverity::kError, "cannot save", {{"reason", error.what()}});
-  }
 }
 
 void NodeRuntime::set_producers(const std::vector<Producer>& producers) {
@@ -121,11 +114,9 @@ ProducerSet NodeRuntime::get_producer_set() {
 
 void NodeRuntime::save_producer_set(const ProducerSet& producers,
                                     const std::optional<ProducerChange>& change) {
-  producer_limits_.save_digest(store_);
   wait_for_write([&](Engine& engine, TimePoint now, WriteCallback callback) {
     engine.replace_producer_set(now, producers, change, std::move(callback));
   });
-  producer_limits_.save_limits(store_, producers.get_sorted_producers());
 }
 
 void NodeRuntime::change_peers(const std::function<void(Engine&, TimePoint)>& function) {

@@ -8,7 +8,6 @@
 #include "runtime/eviction_monitor.h"
 #include "runtime/extensions.h"
 #include "runtime/node_report.h"
-#include "runtime/producer_limits.h"
 #include "runtime/relay_config.h"
 #include "runtime/threaded_job_runner.h"
 #include "storage/disk_block_store.h"
@@ -55,9 +54,7 @@ class NodeRuntime {
 
  private:
   EngineStatus read_status(const Engine& engine, TimePoint now) const;
-  void apply_producer_limits();
-  /// Saves the set, and then its limits on the configured producers. In that order, a full disk
-  /// cannot prevent a revocation. Requires producer_mutex_.
+  /// Requires producer_mutex_.
   void save_producer_set(const ProducerSet& producers, const std::optional<ProducerChange>& change);
   void start_engine();
   void run_network_thread();
@@ -73,7 +70,6 @@ class NodeRuntime {
   TransactionPool pool_;
   DiskBlockStore store_;
   std::mutex producer_mutex_;
-  ProducerLimits producer_limits_{config_.data_directory, config_.producers};
   EventNotifier event_notifier_;
   EngineMonitor monitor_{event_notifier_, logger_};
   EventLoop event_loop_;

@@ -182,7 +182,7 @@ std::uint64_t BlockDirectory::read_available_bytes() {
   return available_bytes;
 }
 
-void BlockDirectory::load_reference_files(const PoolLogFiles& log_files) {
+void BlockDirectory::recover_files(const PoolLogFiles& log_files) {
   std::vector<std::string> paths;
   file_system_.visit_directory(path_, [&](std::string_view name) {
     const auto [stem, suffix] = split_block_file_name(name);
@@ -195,7 +195,14 @@ void BlockDirectory::load_reference_files(const PoolLogFiles& log_files) {
   std::ranges::sort(paths, {}, [](const std::string& path) {
     return std::pair(path.ends_with(kTemporarySuffix), std::string_view(path));
   });
-  for (const std::string& path : paths) load_reference_file(path, log_files);
+  try {
+    for (const std::string& path : paths) load_reference_file(path, log_files);
+  } catch (const std::bad_alloc&) {
+    throw UnreadableDataError("the memory limit is too low to load blocks/*.references");
+  }
+  for (const std::string& path : paths) {
+    if (path.ends_with(kTemporarySuffix)) resolve_temporary_file(path);
+  }
 }
 
 void BlockDirectory::load_reference_file(const std::string& path, const PoolLogFiles& log_files) {
@@ -284,20 +291,14 @@ void BlockDirectory::remove_block(const BlockId& block_id) {
   close_block(block_id);
 }
 
-std::vector<std::string> BlockDirectory::scan_files(
-    const std::function<void(const BlockId&)>& visitor) {
-  std::vector<std::string> temporary_paths;
+void BlockDirectory::scan_files(const std::function<void(const BlockId&)>& visitor) {
   file_system_.visit_directory(path_, [&](std::string_view name) {
     const auto [stem, suffix] = split_block_file_name(name);
-    if (suffix == kTemporarySuffix) {
-      temporary_paths.push_back(fmt::format("{}/{}", path_, name));
-    } else if (suffix == kBlockSuffix && stem.size() == 2 * sizeof(BlockId)) {
-      const BlockId block_id = parse_hex_array<sizeof(BlockId)>("block_id", stem);
-      if (!find_deferred_block(block_id)) visitor(block_id);
-    }
+    if (suffix != kBlockSuffix || stem.size() != 2 * sizeof(BlockId)) return;
+    const BlockId block_id = parse_hex_array<sizeof(BlockId)>("block_id", stem);
+    if (!find_deferred_block(block_id)) visitor(block_id);
   });
   for (const BlockPtr& block : list_deferred_blocks()) visitor(block->block_id);
-  return temporary_paths;
 }
 
 bool BlockDirectory::has_block_file(const BlockId& block_id) {
@@ -309,23 +310,20 @@ bool BlockDirectory::has_block_file(const BlockId& block_id) {
   }
 }
 
-std::optional<BlockId> BlockDirectory::resolve_temporary_file(const std::string& path) {
+void BlockDirectory::resolve_temporary_file(const std::string& path) {
   try {
     const BlockFileReader reader(open_existing_file(path), path);
     const BlockId& block_id = reader.get_signed_header().block_id;
-    const bool was_missing = !has_block_file(block_id);
     reader.verify_checksums();
     open_existing_file(path)->sync_data();
     file_system_.rename_file(path, get_block_path(block_id));
     // The temporary name is about to be reused.
     file_system_.sync_directory(path_);
     if (is_unresolved(block_id)) remove_reference_file(block_id);
-    return was_missing ? std::optional(block_id) : std::nullopt;
   } catch (const DamagedBlockError&) {
-    // The file is unused, or its write was interrupted.
+    // The file is unused or adopted, or its write was interrupted.
+    file_system_.remove_file(path);
   }
-  file_system_.remove_file(path);
-  return std::nullopt;
 }
 
 void BlockDirectory::sync_block(const BlockId& block_id) {

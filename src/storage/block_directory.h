@@ -50,8 +50,9 @@ class BlockDirectory {
   std::shared_ptr<const BlockContents> open_block(const BlockId& block_id);
   /// Makes the next open_block open the path again, which may name a replaced file.
   void close_block(const BlockId& block_id);
-  /// Not durable: start-up removes the file again if a power loss restores it.
+  /// Not durable until sync_names.
   void remove_block(const BlockId& block_id);
+  void sync_names() { file_system_.sync_directory(path_); }
   /// Excludes the space that the deferred blocks will take.
   std::uint64_t read_available_bytes();
   /// An unreadable file counts as present.
@@ -60,16 +61,12 @@ class BlockDirectory {
   // Start-up only.
   /// Precedes the others. Defers the block of each reference file, even under a temporary name. A
   /// file whose log is missing or damaged is unresolved. It stays until its block is saved or
-  /// removed, because the operator may restore the log. Throws if a file is unreadable.
-  void load_reference_files(const PoolLogFiles& log_files);
+  /// removed, because the operator may restore the log. Renames each other temporary file that is
+  /// complete, because its block may be held, and removes the rest. Throws if a file is unreadable.
+  void recover_files(const PoolLogFiles& log_files);
   std::set<BlockId> list_unresolved_blocks();
-  /// Calls visitor for each block file, and returns the paths of the temporary files. Ignores the
-  /// files whose names this class does not generate.
-  std::vector<std::string> scan_files(const std::function<void(const BlockId&)>& visitor);
-  /// Renames the temporary file if it is complete, because the block may have been held under an
-  /// index that is now deleted or replaced. Removes it if it is incomplete, and throws if it is
-  /// unreadable. Returns the block's ID if it had no file.
-  std::optional<BlockId> resolve_temporary_file(const std::string& path);
+  /// Ignores the files whose names this class does not generate.
+  void scan_files(const std::function<void(const BlockId&)>& visitor);
   /// Makes the contents of a file of unknown origin durable.
   void sync_block(const BlockId& block_id);
   /// Does the directory sync of the next saves in advance.
@@ -90,6 +87,7 @@ class BlockDirectory {
   std::string get_block_path(const BlockId& block_id) const;
   std::string get_reference_path(const BlockId& block_id) const;
   void load_reference_file(const std::string& path, const PoolLogFiles& log_files);
+  void resolve_temporary_file(const std::string& path);
   bool is_unresolved(const BlockId& block_id);
   void remove_reference_file(const BlockId& block_id);
   void release_temporary_file(const std::string& path);

@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 #include <sqlite3.h>
 
-#include "index/block_store.h"
+#include "base/best_effort.h"
 
 namespace blockrelay {
 namespace {
@@ -13,12 +13,11 @@ constexpr int kBusyTimeoutMilliseconds = 5000;
 
 void check_sqlite_result(int result, sqlite3* connection) {
   if (result == SQLITE_OK || result == SQLITE_ROW || result == SQLITE_DONE) return;
-  std::string message = fmt::format("index {}: {} (SQLite error {})",
-                                    quote_text(sqlite3_db_filename(connection, "main")),
-                                    sqlite3_errmsg(connection), result);
-  if ((result & 0xff) == SQLITE_CORRUPT || result == SQLITE_NOTADB) {
-    message += fmt::format("; {}", kIndexRepairAdvice);
-  }
+  const std::string message = fmt::format("index {}: {} (SQLite error {})",
+                                          quote_text(sqlite3_db_filename(connection, "main")),
+                                          sqlite3_errmsg(connection), result);
+  if ((result & 0xff) == SQLITE_CORRUPT || result == SQLITE_NOTADB)
+    throw DamagedIndexError(fmt::format("{}; {}", message, kIndexRepairAdvice));
   throw StorageError(message);
 }
 
@@ -48,6 +47,12 @@ void Query::bind_parameter(int index, std::string_view value) {
                                           SQLITE_TRANSIENT, SQLITE_UTF8),
                       statement_.get());
 }
+
+void Query::bind_null(int index) {
+  check_sqlite_result(sqlite3_bind_null(statement_.get(), index), statement_.get());
+}
+
+int Query::get_type(int column) const { return sqlite3_column_type(statement_.get(), column); }
 
 bool Query::read_row() {
   const int result = sqlite3_step(statement_.get());
@@ -107,47 +112,39 @@ void Database::run_script(const char* sql) {
 }
 
 void Database::run_transaction(const std::function<void()>& body) {
-  if (has_failed_commit_) overwrite_failed_commit();
-  try {
-    commit_updates(body);
-  } catch (...) {
-    try {
-      // Even if its sync fails, this hides the failed commit from a restart of the process.
-      if (has_failed_commit_) overwrite_failed_commit();
-    } catch (const StorageError&) {
-      // The next transaction repeats it.
-    }
-    throw;
-  }
-}
-
-// A commit starts at the same log offset as the failed one, and each frame's checksum depends on
-// the preceding frames.
-void Database::overwrite_failed_commit() {
-  commit_updates([this] { increment_commit_count(); });
-}
-
-void Database::increment_commit_count() {
-  const auto commit_count = static_cast<std::int32_t>(read_integer("PRAGMA application_id") + 1);
-  run_script(fmt::format("PRAGMA application_id = {}", commit_count).c_str());
-}
-
-void Database::commit_updates(const std::function<void()>& body) {
   try {
     run_update("BEGIN IMMEDIATE");
     const sqlite3_int64 initial_change_count = sqlite3_total_changes64(connection_.get());
     body();
     if (sqlite3_total_changes64(connection_.get()) != initial_change_count) {
-      increment_commit_count();
+      const auto count = static_cast<std::int32_t>(read_integer("PRAGMA application_id") + 1);
+      run_script(fmt::format("PRAGMA application_id = {}", count).c_str());
     }
-    has_failed_commit_ = true;
     run_update("COMMIT");
-    has_failed_commit_ = false;
   } catch (...) {
     // Fails harmlessly after the errors for which SQLite has already rolled back.
     sqlite3_exec(connection_.get(), "ROLLBACK", nullptr, nullptr, nullptr);
     throw;
   }
+}
+
+void Database::observe_changes(const std::function<void()>& body, const ChangeObserver& observer) {
+  struct Hook {
+    ~Hook() { sqlite3_update_hook(connection, nullptr, nullptr); }
+
+    sqlite3* connection;
+    const ChangeObserver& observer;
+    bool is_complete = true;
+  } hook{connection_.get(), observer};
+  // An exception must not pass through SQLite.
+  const auto report_change = [](void* argument, int, const char*, const char* table_name,
+                                sqlite3_int64 rowid) {
+    Hook& state = *static_cast<Hook*>(argument);
+    state.is_complete &= try_allocating([&] { state.observer(table_name, rowid); });
+  };
+  sqlite3_update_hook(hook.connection, report_change, &hook);
+  body();
+  if (!hook.is_complete) throw std::bad_alloc();
 }
 
 sqlite3_stmt* Database::prepare_statement(const char* sql) {
@@ -161,7 +158,5 @@ sqlite3_stmt* Database::prepare_statement(const char* sql) {
   }
   return cached_statement.get();
 }
-
-int Database::get_change_count() const { return sqlite3_changes(connection_.get()); }
 
 }  // namespace blockrelay

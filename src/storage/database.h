@@ -4,7 +4,7 @@
 #include <functional>
 #include <unordered_map>
 
-#include "crypto/sha256.h"
+#include "index/block_store.h"
 
 struct sqlite3;
 struct sqlite3_io_methods;
@@ -15,8 +15,12 @@ namespace blockrelay {
 /// SQLite reports EIO as corruption too.
 constexpr std::string_view kIndexRepairAdvice =
     "a transient read error has the same symptom, so check the disk and restart first; if it "
-    "persists, move the index and its -wal file away, then restore a backup or let the node "
-    "rebuild it";
+    "persists, move the index and its -wal file away, and the node will rebuild it";
+
+class DamagedIndexError : public StorageError {
+ public:
+  using StorageError::StorageError;
+};
 
 /// SQLite's integers are signed, so a greater value would compare as negative.
 constexpr std::uint64_t clamp_to_sql_integer(std::uint64_t value) {
@@ -31,9 +35,12 @@ class Query {
   void bind_parameter(int index, std::uint64_t value);
   void bind_parameter(int index, ByteSpan value);
   void bind_parameter(int index, std::string_view value);
+  void bind_null(int index);
 
   /// Returns false after the last row.
   bool read_row();
+  /// Returns SQLite's type code.
+  int get_type(int column) const;
   std::uint64_t get_integer(int column) const;
   /// NULL reads as empty.
   ByteSpan get_bytes(int column) const;
@@ -57,7 +64,7 @@ class Database {
   /// Runs any number of statements without parameters.
   void run_script(const char* sql);
 
-  /// sql must be a string literal, because its address identifies the cached statement.
+  /// sql must have static storage, because its address identifies the cached statement.
   Query start_query(const char* sql, const auto&... parameters) {
     Query query(prepare_statement(sql));
     [[maybe_unused]] int index = 0;
@@ -65,10 +72,8 @@ class Database {
     return query;
   }
 
-  /// Returns the number of rows that the statement changed.
-  int run_update(const char* sql, const auto&... parameters) {
+  void run_update(const char* sql, const auto&... parameters) {
     start_query(sql, parameters...).read_row();
-    return get_change_count();
   }
 
   /// Returns the first column of the first row, or 0 if there is none.
@@ -79,21 +84,17 @@ class Database {
 
   /// Commits the updates of body, or rolls them back if it throws. The header's application_id
   /// counts the commits that changed a row, so that recovery can match a log with its database.
-  /// A commit whose sync fails stays in the log, where a restart would find it. body therefore runs
-  /// only after a durable commit has overwritten the failed one.
   void run_transaction(const std::function<void()>& body);
+  using ChangeObserver = std::function<void(std::string_view table_name, std::uint64_t rowid)>;
+  /// Runs body, and calls observer for each row that it changes. observer must not use this object.
+  void observe_changes(const std::function<void()>& body, const ChangeObserver& observer);
 
  private:
-  void commit_updates(const std::function<void()>& body);
-  void overwrite_failed_commit();
-  void increment_commit_count();
   sqlite3_stmt* prepare_statement(const char* sql);
-  int get_change_count() const;
 
   std::shared_ptr<sqlite3_io_methods> file_methods_;
   std::unique_ptr<sqlite3, int (*)(sqlite3*)> connection_;
   std::unordered_map<const char*, std::shared_ptr<sqlite3_stmt>> statements_;
-  bool has_failed_commit_ = false;
 };
 
 }  // namespace blockrelay

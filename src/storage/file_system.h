@@ -64,8 +64,6 @@ class FileSystem {
   virtual std::shared_ptr<void> lock_directory(const std::string& path) = 0;
   /// Returns the absolute path without symbolic links, or an empty string if it does not exist.
   virtual std::string resolve_path(const std::string& path) = 0;
-  /// Returns the resolved path of the innermost mount that contains the directory.
-  virtual std::string find_mount_point(const std::string& path) = 0;
 
   /// Returns the name of the SQLite VFS that accesses the same files.
   virtual const char* get_sqlite_vfs_name() = 0;

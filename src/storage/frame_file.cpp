@@ -54,6 +54,13 @@ std::optional<ByteSpan> FrameReader::read_frame() {
   return file_id_ ? read_payload(*file_id_ + offset_, UINT32_MAX) : std::nullopt;
 }
 
+bool FrameReader::find_later_frame() {
+  while ((offset_ += PageBuffer::kPageBytes) < file_bytes_) {
+    if (read_frame()) return true;
+  }
+  return false;
+}
+
 std::optional<FrameWriter> FrameReader::get_writer() const {
   return file_id_ ? std::optional(FrameWriter(*file_id_, offset_)) : std::nullopt;
 }

@@ -67,6 +67,8 @@ class FrameReader {
   /// Returns the next payload, which is valid until the next call, or nothing at the end of the
   /// file and at an invalid frame.
   std::optional<ByteSpan> read_frame();
+  /// Call after the last read_frame. Returns whether a valid frame follows the invalid one.
+  bool find_later_frame();
   /// Returns the position after the frames that were read, or nothing without a first frame.
   std::optional<FrameWriter> get_writer() const;
 

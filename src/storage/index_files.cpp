@@ -3,18 +3,16 @@
 #include <algorithm>
 
 #include <fmt/core.h>
+#include <malloc.h>
 
-#include "index/block_store.h"
+#include "storage/index_schema.h"
 
 namespace blockrelay {
 namespace {
 
 /// Trades disk space against the size of a rejection on a full disk, at about 20 bytes per block.
 constexpr std::uint64_t kSpareDatabaseBytes = 512 << 10;
-/// Trades disk space against the frequency of the sync that follows an extension.
 constexpr std::uint64_t kDatabaseExtensionBytes = 128 << 10;
-/// Contains the headers of the log, of its first frame and of that frame's database.
-constexpr std::size_t kFirstLogSectorBytes = 512;
 
 /// Returns the commit count (see Database::run_transaction) if a database header starts at offset.
 std::optional<std::uint32_t> read_commit_count(File& file, std::uint64_t offset) {
@@ -32,60 +30,76 @@ std::optional<std::uint32_t> read_commit_count(File& file, std::uint64_t offset)
   return commit_count;
 }
 
-/// A sync alone is insufficient, because a failed sync leaves the pages marked as clean.
-void rewrite_log(File& log) {
-  Bytes buffer(64 << 10);
-  for (std::uint64_t offset = 0;; offset += buffer.size()) {
-    const ByteSpan part = ByteSpan(buffer).first(log.read_bytes(offset, buffer));
-    if (part.empty()) break;
-    log.write_bytes(offset, part);
-    // The rest is preallocated space.
-    if (std::ranges::all_of(part, std::logical_not())) break;
-  }
-  log.sync_data();
-}
-
 }  // namespace
 
-IndexFiles::IndexFiles(FileSystem& file_system, std::string path)
-    : file_system_(file_system),
-      path_(std::move(path)),
-      database_file_(file_system.open_file(path_, OpenMode::kReadWrite)),
-      allocated_bytes_(database_file_->get_size()) {
-  // Format 2 kept the log's hash table in this file.
-  file_system_.remove_file(path_ + "-shm");
-  if (allocated_bytes_ == 0) return;
-  const std::unique_ptr<File> log = open_log();
-  check_log_continues_database(*log);
-  rewrite_log(*log);
-  // A commit can record the file's size, which an interrupted extension has not synced.
-  database_file_->sync_data();
+IndexFiles::IndexFiles(FileSystem& file_system, const std::string& path)
+    : database_file_(file_system.open_file(path, OpenMode::kReadWrite)),
+      log_file_(file_system.open_file(path + "-wal", OpenMode::kReadWrite)),
+      allocated_bytes_(database_file_->get_size()),
+      database_(path, file_system.get_sqlite_vfs_name()) {
+  check_log_continues_database(path);
+  if (read_format_version() > kFormatVersion) {
+    throw StorageError(
+        fmt::format("index {} has format_version={}, but this program supports only {}; upgrade it",
+                    quote_text(path), read_format_version(), kFormatVersion));
+  }
+  // The check, an upgrade and a rebuild probe indexes at random, so they get a larger page cache.
+  database_.run_script(
+      "PRAGMA synchronous = FULL; PRAGMA journal_mode = WAL; PRAGMA temp_store = MEMORY;"
+      "PRAGMA secure_delete = OFF; PRAGMA cache_size = -131072");
+  database_.disable_truncation();
+  if (database_.read_integer("SELECT integrity_check != 'ok' FROM pragma_integrity_check") != 0) {
+    throw DamagedIndexError(
+        fmt::format("index {} is damaged; {}", quote_text(path), kIndexRepairAdvice));
+  }
 }
 
 IndexFiles::~IndexFiles() {
   try {
-    if (is_log_obsolete_) open_log()->write_bytes(0, Bytes(kFirstLogSectorBytes));
+    // With a limit, closing the connection would truncate the log.
+    database_.run_script("PRAGMA journal_size_limit = -1");
   } catch (const std::exception&) {
-    // The next start applies the log again, which changes nothing.
+    // The next start allocates it again.
   }
 }
 
-void IndexFiles::disable_log_copy_on_write(const std::function<bool()>& truncate_log) {
-  try {
-    const std::unique_ptr<File> log = open_log();
-    if (!log->is_copy_on_write() || !truncate_log()) return;
-    log->disable_copy_on_write();
-    log->allocate_space(kLogBytes);
-  } catch (const StorageError&) {
-    // The node must start on a full disk. The next start or allocate_spare_space repeats the step.
-  }
+void IndexFiles::remove_files(FileSystem& file_system, const std::string& path) {
+  for (const char* suffix : {"-journal", "-wal", ""}) file_system.remove_file(path + suffix);
+  file_system.sync_directory(path.substr(0, path.rfind('/')));
 }
 
-void IndexFiles::allocate_spare_space(std::uint64_t page_count) {
-  const std::unique_ptr<File> log = open_log();
-  log->allocate_space(kLogBytes);
-  log->sync_data();
-  extend_database(page_count);
+void IndexFiles::finish_start_up() {
+  // Without spills, the log starts with the database header, which has the commit count. The size
+  // limit shrinks the log after a large transaction.
+  database_.run_script(fmt::format("PRAGMA synchronous = NORMAL; PRAGMA cache_size = -512;"
+                                   "PRAGMA cache_spill = OFF; PRAGMA journal_size_limit = {}",
+                                   kLogBytes)
+                           .c_str());
+  malloc_trim(0);
+}
+
+// SQLite would combine the two files of an incomplete restore without the commits between them.
+void IndexFiles::check_log_continues_database(const std::string& path) {
+  // After the headers of the log and its first frame.
+  constexpr std::uint64_t kFirstPageOffset = 32 + 24;
+  const auto database_count = read_commit_count(*database_file_, 0);
+  const auto log_count = read_commit_count(*log_file_, kFirstPageOffset);
+  if (!database_count || !log_count) return;
+  if (static_cast<std::int32_t>(*log_count - *database_count) <= 1) return;
+  throw DamagedIndexError(fmt::format(
+      "index {} ends at commit {}, but its -wal file starts at commit {}; to complete a restore, "
+      "delete the -wal file",
+      quote_text(path), *database_count, *log_count));
+}
+
+void IndexFiles::allocate_spare_space() {
+  // Makes the log's allocated space usable on a full btrfs. The log has checksums of its own.
+  if (log_file_->is_copy_on_write() &&
+      database_.read_integer("PRAGMA wal_checkpoint(TRUNCATE)") == 0) {
+    log_file_->disable_copy_on_write();
+  }
+  log_file_->allocate_space(kLogBytes);
+  extend_database(database_.read_integer("PRAGMA page_count"));
 }
 
 void IndexFiles::allocate_pages(std::uint64_t page_count, bool may_use_spare_space) {
@@ -93,28 +107,12 @@ void IndexFiles::allocate_pages(std::uint64_t page_count, bool may_use_spare_spa
   if (page_count * kPageBytes + spare_bytes > allocated_bytes_) extend_database(page_count);
 }
 
-std::unique_ptr<File> IndexFiles::open_log() {
-  return file_system_.open_file(path_ + "-wal", OpenMode::kReadWrite);
-}
-
-void IndexFiles::check_log_continues_database(File& log) {
-  // After the headers of the log and its first frame.
-  constexpr std::uint64_t kFirstPageOffset = 32 + 24;
-  const auto database_count = read_commit_count(*database_file_, 0);
-  const auto log_count = read_commit_count(log, kFirstPageOffset);
-  if (!database_count || !log_count) return;
-  if (static_cast<std::int32_t>(*log_count - *database_count) <= 1) return;
-  throw StorageError(fmt::format(
-      "index {} ends at commit {}, but its -wal file starts at commit {}; to complete a restore, "
-      "delete the -wal file",
-      quote_text(path_), *database_count, *log_count));
-}
-
 void IndexFiles::extend_database(std::uint64_t page_count) {
   const std::uint64_t byte_count = std::max(
       allocated_bytes_, page_count * kPageBytes + kSpareDatabaseBytes + kDatabaseExtensionBytes);
   // Also fills the holes of a sparse copy.
   database_file_->allocate_space(byte_count);
+  // A commit can record the file's size.
   database_file_->sync_data();
   allocated_bytes_ = byte_count;
 }

@@ -56,8 +56,9 @@ std::vector<IndexedBlock> read_indexed_blocks(Query query) {
 
 }  // namespace
 
-IndexReader::IndexReader(const std::string& path, const char* vfs_name)
-    : database_(path, vfs_name) {
+IndexReader::IndexReader(std::unique_ptr<IndexWriter> writer, FileSystem& file_system)
+    : writer_(std::move(writer)),
+      database_(writer_->get_index_path(), file_system.get_sqlite_vfs_name()) {
   database_.run_script(
       "PRAGMA query_only = ON; PRAGMA temp_store = MEMORY; PRAGMA cache_size = -512");
 }
@@ -80,20 +81,12 @@ StoredState IndexReader::load_state(std::size_t max_event_count) {
       "SELECT block_id FROM stored_blocks"
       " WHERE held_sequence = (SELECT max(held_sequence) FROM blocks)");
   if (latest_block.read_row()) state.latest_block_id = latest_block.get_hash(0);
-  Query records = database_.start_query("SELECT name, value FROM records");
+  Query records = database_.start_query("SELECT name, value FROM records ORDER BY part_index");
   while (records.read_row()) {
     const ByteSpan name = records.get_bytes(0);
-    const ByteSpan value = records.get_bytes(1);
-    state.records[std::string(name.begin(), name.end())].assign(value.begin(), value.end());
+    WireWriter(state.records[{name.begin(), name.end()}]).write_bytes(records.get_bytes(1));
   }
   return state;
-}
-
-std::string IndexReader::read_text_record(std::string_view name) {
-  const std::lock_guard lock(mutex_);
-  Query query = database_.start_query("SELECT value FROM records WHERE name = ?", name);
-  const ByteSpan value = query.read_row() ? query.get_bytes(0) : ByteSpan();
-  return {value.begin(), value.end()};
 }
 
 std::optional<StoredBlock> IndexReader::find_entry(const BlockId& block_id) {
@@ -213,6 +206,13 @@ std::optional<IndexedBlock> IndexReader::find_block(const BlockId& block_id) {
   return get_indexed_block(query);
 }
 
+SignedHeader IndexReader::read_header(const BlockId& block_id) {
+  std::optional<IndexedBlock> block = find_block(block_id);
+  if (block && block->signed_header) return std::move(*block->signed_header);
+  throw DamagedBlockError(
+      fmt::format("block {} is {}", to_hex(block_id), block ? "pruned or rejected" : "not held"));
+}
+
 std::vector<IndexedBlock> IndexReader::find_blocks_at_height(std::uint64_t height) {
   const std::lock_guard lock(mutex_);
   return read_indexed_blocks(database_.start_query(
@@ -245,23 +245,12 @@ bool IndexReader::has_contents(const BlockId& block_id) {
   return row && row->has_contents;
 }
 
-void IndexReader::visit_blocks_with_contents(const std::function<void(const BlockId&)>& visitor) {
+void IndexReader::visit_blocks_with_contents(
+    const std::function<void(const BlockReference&)>& visitor) {
   const std::lock_guard lock(mutex_);
   Query query = database_.start_query(
-      "SELECT block_id FROM block_rows WHERE signed_header IS NOT NULL AND flags & 4 = 0");
-  while (query.read_row()) visitor(query.get_hash(0));
-}
-
-std::vector<BlockId> IndexReader::list_rejection_roots(std::uint64_t min_height,
-                                                       std::uint64_t below_height) {
-  const std::lock_guard lock(mutex_);
-  Query query = database_.start_query(
-      "SELECT block_id FROM marks CROSS JOIN blocks USING (held_sequence)"
-      " WHERE flags & ?1 != 0 AND +height >= ?2 AND +height < ?3",
-      std::uint64_t{kRejectionRootMark}, min_height, clamp_to_sql_integer(below_height));
-  std::vector<BlockId> block_ids;
-  while (query.read_row()) block_ids.push_back(query.get_hash(0));
-  return block_ids;
+      "SELECT height, block_id FROM block_rows WHERE signed_header IS NOT NULL AND flags & 4 = 0");
+  while (query.read_row()) visitor({query.get_integer(0), query.get_hash(1)});
 }
 
 std::optional<EventCursor> IndexReader::find_event_cursor(std::string_view event_id) {
@@ -270,7 +259,7 @@ std::optional<EventCursor> IndexReader::find_event_cursor(std::string_view event
   const std::lock_guard lock(mutex_);
   Query query = database_.start_query(
       "SELECT epoch FROM epochs"
-      " WHERE first_sequence <= ?1 AND ?1 <= (SELECT seq FROM sqlite_sequence)"
+      " WHERE first_sequence <= ?1 AND ?1 <= (SELECT event_sequence FROM totals)"
       " ORDER BY first_sequence DESC LIMIT 1",
       sequence);
   if (!query.read_row() || format_event_id(sequence, query.get_integer(0)) != event_id) {

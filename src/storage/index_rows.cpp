@@ -116,6 +116,16 @@ IndexTotals read_index_totals(Database& database) {
           .finalized = get_optional_reference(query, 13)};
 }
 
+Bytes read_index_record(Database& database, std::string_view name) {
+  Bytes value;
+  for (Query parts = database.start_query(
+           "SELECT value FROM records WHERE name = ? ORDER BY part_index", name);
+       parts.read_row();) {
+    WireWriter(value).write_bytes(parts.get_bytes(0));
+  }
+  return value;
+}
+
 void write_index_totals(Database& database, const IndexTotals& totals) {
   database.run_update(
       "UPDATE totals SET event_sequence = ?, log_entry_count = ?, log_digest = ?, tip_height = ?,"
@@ -168,6 +178,8 @@ std::vector<BlockRow> SqliteTables::find_garbage(std::uint64_t prune_height,
 }
 
 void SqliteTables::insert_header(const SignedHeader& header, LogCursor& log_end) {
+  if (log_end == LogCursor())
+    database_.run_update("INSERT INTO chain VALUES (?)", header.header.chain_id);
   log_end = advance_log_cursor(log_end, header.block_id);
   database_.run_update("INSERT INTO headers VALUES (?, ?, ?, ?, ?, 0, ?)", log_end.entry_count,
                        log_end.digest, header.block_id, header.header.parent_id,

@@ -25,6 +25,8 @@ SignedHeader get_signed_header(const Query& query, int header_column = kHeaderCo
 std::vector<BlockRow> read_block_rows(Query query);
 
 IndexTotals read_index_totals(Database& database);
+/// An absent record is empty.
+Bytes read_index_record(Database& database, std::string_view name);
 void write_index_totals(Database& database, const IndexTotals& totals);
 
 class SqliteTables final : public IndexTables {

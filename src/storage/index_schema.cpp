@@ -124,6 +124,20 @@ constexpr const char* kVersion5Additions = R"sql(
   CREATE VIEW known_rows AS SELECT * FROM block_rows UNION ALL
     SELECT 0, block_id, parent_id, height, 0, NULL, 0, NULL, 5 + 2 * status, 0
     FROM headers WHERE status < 2;
+
+  -- A record's value is the concatenation of its rows.
+  ALTER TABLE records RENAME TO former_records;
+  CREATE TABLE records (part_index INTEGER PRIMARY KEY, name TEXT NOT NULL, value BLOB NOT NULL);
+  INSERT INTO records SELECT max(rowid), CAST(name AS TEXT), value FROM former_records
+    WHERE name != 'generations' GROUP BY 2;
+  DROP TABLE former_records;
+  CREATE INDEX records_by_name ON records (name);
+  -- The only table that the commit log omits.
+  CREATE TABLE last_commit AS SELECT 0 AS commit_id;
+  -- Formats 1 and 2 subtracted a pruned block before deleting it, and format 3 does so afterwards.
+  UPDATE totals SET (held_count, waiting_count, list_bytes) = (
+    SELECT count(*), ifnull(sum(state = 0), 0), ifnull(sum(list_bytes), 0) FROM block_rows
+    WHERE signed_header IS NOT NULL AND flags & 4 = 0);
 )sql";
 
 void upgrade_to_version_5(Database& database) {
@@ -153,14 +167,16 @@ void upgrade_to_version_2(Database& database) {
 }  // namespace
 
 void upgrade_index(Database& database, std::uint64_t format_version) {
-  database.run_transaction([&] {
-    if (format_version < 1) database.run_script(kVersion1Schema);
-    if (format_version < 2) upgrade_to_version_2(database);
-    if (format_version < 3) database.run_script(kVersion3Additions);
-    if (format_version < 4) database.run_script(kVersion4Additions);
-    if (format_version < 5) upgrade_to_version_5(database);
-    database.run_script(fmt::format("PRAGMA user_version = {}", kFormatVersion).c_str());
-  });
+  if (format_version == kFormatVersion) return;
+  if (format_version < 1) database.run_script(kVersion1Schema);
+  if (format_version < 2) upgrade_to_version_2(database);
+  if (format_version < 3) database.run_script(kVersion3Additions);
+  if (format_version < 4) database.run_script(kVersion4Additions);
+  upgrade_to_version_5(database);
+  // Earlier formats could hold a block by its file alone.
+  if (format_version > 0)
+    database.run_update("INSERT INTO records VALUES (NULL, ?, x'01')", kAdoptionRecord);
+  database.run_script(fmt::format("PRAGMA user_version = {}", kFormatVersion).c_str());
 }
 
 }  // namespace blockrelay

@@ -8,8 +8,13 @@ namespace blockrelay {
 /// The format of the whole data directory, stored as the index's user_version.
 constexpr std::uint64_t kFormatVersion = 5;
 
-/// Raises the index from format_version to kFormatVersion in one transaction, so an interruption
-/// leaves it unchanged. An empty database has version 0.
+/// The resolved path of the data directory that last opened the commit log.
+constexpr std::string_view kOwnerRecord = "owner";
+/// The next start adds the block files that have no record, if this record is not empty.
+constexpr std::string_view kAdoptionRecord = "adopts_files";
+
+/// Raises the index from format_version to kFormatVersion, in the caller's transaction. An empty
+/// database has version 0.
 void upgrade_index(Database& database, std::uint64_t format_version);
 
 }  // namespace blockrelay

@@ -125,21 +125,6 @@ std::unique_ptr<PosixFile> open_directory(const std::string& path) {
   return std::make_unique<PosixFile>(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), path);
 }
 
-struct statx read_file_status(const std::string& path) {
-  struct statx status {};
-  check_errno("examine", path, statx(AT_FDCWD, path.c_str(), 0, STATX_TYPE, &status));
-  return status;
-}
-
-bool is_mount_point(const std::string& path) {
-  const struct statx status = read_file_status(path);
-  const struct statx parent_status = read_file_status(path + "/..");
-  // The attribute also identifies a bind mount within one device, but needs Linux 5.8.
-  return (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0 ||
-         status.stx_dev_major != parent_status.stx_dev_major ||
-         status.stx_dev_minor != parent_status.stx_dev_minor;
-}
-
 class PosixFileSystem final : public FileSystem {
  public:
   std::unique_ptr<File> open_file(const std::string& path, OpenMode mode) override {
@@ -203,14 +188,6 @@ class PosixFileSystem final : public FileSystem {
     if (realpath(path.c_str(), resolved_path.data())) return resolved_path.data();
     if (errno != ENOENT && errno != ENOTDIR) throw_system_error("resolve", path, errno);
     return {};
-  }
-
-  std::string find_mount_point(const std::string& path) override {
-    std::filesystem::path ancestor = resolve_path(path);
-    while (ancestor.has_relative_path() && !is_mount_point(ancestor)) {
-      ancestor = ancestor.parent_path();
-    }
-    return ancestor;
   }
 
   /// This VFS locks out other processes, and so keeps the log's hash table on the heap. A write to

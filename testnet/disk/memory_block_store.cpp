@@ -98,6 +98,12 @@ void MemoryBlockStore::write_record(std::string_view name, ByteSpan value) {
   records_[std::string(name)].assign(value.begin(), value.end());
 }
 
+void MemoryBlockStore::append_to_record(std::string_view name, ByteSpan bytes) {
+  Bytes value = records_[std::string(name)];
+  WireWriter(value).write_bytes(bytes);
+  write_record(name, value);
+}
+
 std::optional<StoredBlock> MemoryBlockStore::inspect_entry(const BlockId& block_id) const {
   const std::optional<BlockRow> row = inspect_row(block_id);
   if (!row || row->is_pending()) return std::nullopt;

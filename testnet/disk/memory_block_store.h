@@ -29,6 +29,7 @@ class MemoryBlockStore : public BlockStore, protected MemoryTables {
   void set_root(const BlockReference& root) override;
   bool collect_garbage() override;
   void write_record(std::string_view name, ByteSpan value) override;
+  void append_to_record(std::string_view name, ByteSpan bytes) override;
   std::optional<StoredBlock> find_entry(const BlockId& block_id) override {
     return inspect_entry(block_id);
   }

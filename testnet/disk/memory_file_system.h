@@ -51,7 +51,6 @@ class MemoryFileSystem final : public FileSystem {
   std::uint64_t read_available_bytes(const std::string& path) override;
   std::shared_ptr<void> lock_directory(const std::string& path) override;
   std::string resolve_path(const std::string& path) override;
-  std::string find_mount_point(const std::string& /*path*/) override { return "/"; }
   const char* get_sqlite_vfs_name() override;
 
  private:

@@ -171,16 +171,22 @@ TEST(DecisionModel, MatchesTheMemoryStore) {
   }
 }
 
-TEST(DecisionModel, MatchesTheDiskStoreAcrossPowerLosses) {
+TEST(DecisionModel, MatchesTheDiskStoreAcrossPowerLossesCompactionsAndRebuilds) {
   for (const std::uint64_t seed : get_test_seeds(10)) {
     MemoryFileSystem disk(seed);
     std::optional<DiskBlockStore> store;
     const auto get_store = [&](int step) -> BlockStore& {
       if (step % 25 != 0) return *store;
+      const auto expected = store ? std::optional(dump_store(*store)) : std::nullopt;
       disk.lose_power();
       store.reset();
       disk.restart();
-      return store.emplace(make_store_options(), disk);
+      if (step % 50 != 0) IndexFiles::remove_files(disk, "/data/index.sqlite");
+      DiskStoreOptions options = make_store_options();
+      options.compaction_margin_bytes = 16 << 10;
+      store.emplace(options, disk);
+      EXPECT_TRUE(!expected || dump_store(*store) == expected);
+      return *store;
     };
     ASSERT_NO_FATAL_FAILURE(compare_with_model(seed, get_store));
   }

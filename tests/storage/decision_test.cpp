@@ -121,10 +121,12 @@ TEST_F(Decisions, IndexKeepsOnlyTheRowAndHeaderOfAPrunedBlock) {
     for (std::size_t round = 0; round < round_count; ++round) {
       store->prune_blocks(append_branch(store->get_totals().tip, 100).back().header.height);
     }
-    return disk.get_used_bytes();
+    // The file's size would be rounded by 44 bytes per block.
+    return IndexFiles::kPageBytes * Database("/data/index.sqlite", disk.get_sqlite_vfs_name())
+                                        .read_integer("PRAGMA page_count");
   };
   const std::uint64_t initial_bytes = extend_and_prune(5);
-  EXPECT_LT((extend_and_prune(30) - initial_bytes) / 3'000, 600U);
+  EXPECT_LT((extend_and_prune(30) - initial_bytes) / 3'000, 610U);
 }
 
 TEST_F(Decisions, RefusedDescendantsAreDurableUntilTheUndo) {
@@ -167,8 +169,7 @@ TEST_F(Decisions, OrphanAtAnyHeightIsListedAndReclaimed) {
   EXPECT_EQ(store->find_waiting_blocks(0, 1).at(0).block_id, orphan->block_id);
   store->reject_block(listed_block.block_id);
   store->prune_blocks(0);
-  // The generation file lists the rejected block.
-  EXPECT_EQ(disk.get_used_bytes(), initial_bytes + sizeof(BlockId));
+  EXPECT_EQ(disk.get_used_bytes(), initial_bytes);
   EXPECT_TRUE(store->find_side_blocks(0, 9).empty());
 }
 

@@ -31,7 +31,11 @@ class CheckedStore {
     }
   }
 
-  void open_store() { store.emplace(make_store_options(), disk); }
+  void open_store() {
+    DiskStoreOptions options = make_store_options();
+    options.compaction_margin_bytes = compaction_margin_bytes;
+    store.emplace(options, disk);
+  }
 
   void restart_host(bool loses_power) {
     loses_power ? disk.lose_power() : disk.crash_process();
@@ -81,9 +85,11 @@ class CheckedStore {
     ASSERT_NO_FATAL_FAILURE(check_store());
     ASSERT_TRUE(run_workload());
     restart_host(/*loses_power=*/true);
+    IndexFiles::remove_files(disk, "/data/index.sqlite");
     ASSERT_NO_FATAL_FAILURE(check_store());
     std::size_t nonempty_count = 0;
     disk.visit_directory("/data/blocks", [&](std::string_view name) {
+      if (name.ends_with(".commits")) return;
       nonempty_count +=
           disk.open_file("/data/blocks/" + std::string(name), OpenMode::kRead)->get_size() > 0;
     });
@@ -92,6 +98,8 @@ class CheckedStore {
 
   MemoryFileSystem disk;
   std::optional<DiskBlockStore> store;
+  /// The workload then includes a compaction of several steps.
+  std::uint64_t compaction_margin_bytes = 8 << 10;
 
  private:
   static const std::vector<BlockPtr>& get_chain() {
@@ -241,6 +249,7 @@ TEST(SimulatedDisk, SaveTakesTwoSyncs) {
 
 TEST(SimulatedDisk, LogSpanningCheckpointsAndPagesSurvivesPowerLoss) {
   CheckedStore node(1);
+  node.compaction_margin_bytes = 256 << 10;
   node.open_store();
   const std::vector<BlockPtr> chain = make_chain(600, 1);
   for (const BlockPtr& block : chain) save_block(*node.store, block);

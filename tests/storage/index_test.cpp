@@ -136,38 +136,52 @@ TEST(Format3, UpgradeDiscardsThePeersCursors) {
   EXPECT_EQ(count_cursor_records(), 0U);
 }
 
-using Migration = testing::TestWithParam<FormatFixture>;
-
-TEST_P(Migration, SurvivesAFaultAtEachOperation) {
-  MemoryFileSystem reference(0);
-  copy_fixture(GetParam(), reference);
-  const std::uint64_t copy_count = reference.get_operation_count();
-  ASSERT_NO_FATAL_FAILURE(check_migrated_store(GetParam(), reference));
-  enum Fault { kPowerLoss, kProcessCrash, kIoError };
-  std::size_t failure_count = 0;
-  for (const Fault fault : {kPowerLoss, kProcessCrash, kIoError}) {
-    for (std::uint64_t index = 0; index < reference.get_operation_count() - copy_count; ++index) {
-      SCOPED_TRACE("fault " + std::to_string(fault) + ", operation " + std::to_string(index));
-      MemoryFileSystem disk(index);
-      copy_fixture(GetParam(), disk);
-      fault == kIoError ? disk.schedule_io_error(index) : disk.schedule_crash(index);
-      try {
-        const DiskBlockStore store(make_fixture_options(), disk);
-      } catch (const StorageError&) {
-        ++failure_count;
-      }
-      fault == kPowerLoss ? disk.lose_power() : disk.crash_process();
-      disk.restart();
-      ASSERT_NO_FATAL_FAILURE(check_migrated_store(GetParam(), disk));
-    }
+TEST(Migration, KeepsTheContentsOfFormats1And2) {
+  for (const FormatFixture& fixture :
+       {FormatFixture{STORAGE_TEST_DIRECTORY "/format-1", 0x44c5a6404626fdf0},
+        FormatFixture{STORAGE_TEST_DIRECTORY "/format-2", 0x6f603f12e4c8f28b}}) {
+    MemoryFileSystem disk(0);
+    copy_fixture(fixture, disk);
+    check_migrated_store(fixture, disk);
   }
-  EXPECT_GT(failure_count, 30U);
 }
 
-INSTANTIATE_TEST_SUITE_P(
-    Formats, Migration,
-    testing::Values(FormatFixture{STORAGE_TEST_DIRECTORY "/format-1", 0x44c5a6404626fdf0},
-                    FormatFixture{STORAGE_TEST_DIRECTORY "/format-2", 0x6f603f12e4c8f28b}));
+enum class MigrationFault { kPowerLoss, kProcessCrash, kIoError };
+using MigrationFaults = testing::TestWithParam<std::tuple<int, MigrationFault>>;
+
+TEST_P(MigrationFaults, SurvivesAFaultAtEachOperation) {
+  const auto [format_version, fault] = GetParam();
+  const std::string path = STORAGE_TEST_DIRECTORY "/format-" + std::to_string(format_version);
+  const auto read_store = [](MemoryFileSystem& disk) {
+    DiskBlockStore store(make_fixture_options(), disk);
+    for (const BlockReference& block : read_whole_log(store)) store.read_block(block.block_id);
+    return dump_store(store);
+  };
+  MemoryFileSystem reference(0);
+  copy_fixture({path.c_str()}, reference);
+  const std::uint64_t copy_count = reference.get_operation_count();
+  const StoreDump expected = read_store(reference);
+  std::size_t failure_count = 0;
+  for (std::uint64_t index = 0; index < reference.get_operation_count() - copy_count; ++index) {
+    SCOPED_TRACE("operation " + std::to_string(index));
+    MemoryFileSystem disk(index);
+    copy_fixture({path.c_str()}, disk);
+    fault == MigrationFault::kIoError ? disk.schedule_io_error(index) : disk.schedule_crash(index);
+    failure_count += !try_storage_operation([&] { DiskBlockStore(make_fixture_options(), disk); });
+    fault == MigrationFault::kPowerLoss ? disk.lose_power() : disk.crash_process();
+    disk.restart();
+    ASSERT_TRUE(read_store(disk) == expected);
+    IndexFiles::remove_files(disk, "/data/index.sqlite");
+    ASSERT_TRUE(read_store(disk) == expected);
+  }
+  EXPECT_GT(failure_count, fault == MigrationFault::kIoError ? 0U : 30U);
+}
+
+INSTANTIATE_TEST_SUITE_P(Formats, MigrationFaults,
+                         testing::Combine(testing::Range(1, 5),
+                                          testing::Values(MigrationFault::kPowerLoss,
+                                                          MigrationFault::kProcessCrash,
+                                                          MigrationFault::kIoError)));
 
 }  // namespace
 }  // namespace blockrelay

@@ -21,7 +21,7 @@ struct LoggedStore {
     options.pool = &*pool;
     options.pool_log_mode = mode;
     options.write_rate = write_rate;
-    options.initial_log_sequence = initial_sequence;
+    if (initial_sequence) options.initial_log_sequence = *initial_sequence;
     store.emplace(options, disk);
   }
 

@@ -3,7 +3,7 @@
 #include <filesystem>
 #include <thread>
 
-#include "storage/database.h"
+#include "storage/store_repair.h"
 #include "tests/storage/store_helpers.h"
 #include "tests/support/errors.h"
 #include "tests/support/temporary_directory.h"
@@ -137,7 +137,7 @@ TEST_F(PosixStore, RestoresStateAndSkipsRepeatedEvents) {
   EXPECT_EQ(get_entry(3).state, BlockState::kHeld);
   EXPECT_GT(get_entry(1).outcome_sequence, get_entry(0).outcome_sequence);
   EXPECT_EQ(state.records.at("producers"), (Bytes{2, 0}));
-  EXPECT_EQ(state.records.at("cursors"), Bytes{});
+  EXPECT_FALSE(state.records.contains("cursors"));
 }
 
 TEST_F(PosixStore, PruningKeepsBlockIdsAndEventIds) {
@@ -200,69 +200,54 @@ TEST_F(PosixStore, RestoredDirectoryRejectsOnlyLaterEventIds) {
   EXPECT_TRUE(store->find_event_cursor(events[3].event_id));
 }
 
-TEST_F(PosixStore, RestoredIndexAdoptsLaterBlocks) {
+TEST_F(PosixStore, RestoredIndexKeepsLaterBlocksEventIdsAndDecisions) {
   save_blocks(0, 2);
   copy_while_stopped(index_path, backup_path);
   save_blocks(2, 4);
-  const std::string later_event_id = read_all_events(*store)[4].event_id;
   store->prune_blocks(2);
+  const StoreDump expected = dump_store(*store);
   copy_while_stopped(backup_path, index_path);
-  const StoredState state = store->load_state(0);
-  ASSERT_EQ(state.totals.held_count, 4U);
-  EXPECT_EQ(state.damaged_blocks, std::vector{get_block_reference(*chain[0])});
-  EXPECT_EQ(get_entry(3).state, BlockState::kHeld);
-  EXPECT_EQ(get_entry(3).height, 4U);
-  ASSERT_EQ(store->find_due_blocks(9).size(), 1U);
-  EXPECT_EQ(store->find_due_blocks(9)[0].block_id, chain[2]->block_id);
-  EXPECT_EQ(store->find_waiting_children(chain[2]->block_id, 9).at(0).block_id, chain[3]->block_id);
-  EXPECT_TRUE(store->find_waiting_children(chain[0]->block_id, 9).empty());
+  EXPECT_TRUE(dump_store(*store) == expected);
+  EXPECT_TRUE(store->load_state(0).damaged_blocks.empty());
   EXPECT_TRUE(has_intact_block(*store, chain[3]));
-  EXPECT_FALSE(store->find_event_cursor(later_event_id));
 }
 
-TEST_F(PosixStore, RefusesARestoredIndexBesideANewerWriteAheadLog) {
-  save_blocks(0, 1);
-  copy_while_stopped(index_path, backup_path);
-  store->write_block(chain[1]);
-  store->append_events(std::array{make_event(BlockState::kHeld, *chain[1])},
-                       std::vector<SignedHeader>{*chain[1]});
-  reopen_store();
-  store->append_events(std::array{make_event(BlockState::kDelivered, *chain[1])}, {});
-  fs::copy(index_path + "-wal", backup_path + "-wal");
-  store.reset();
-  fs::copy(backup_path + "-wal", index_path + "-wal", fs::copy_options::overwrite_existing);
-  EXPECT_TRUE(throws_error<StorageError>([&] { copy_while_stopped(backup_path, index_path); },
-                                         "-wal file"));
-}
-
-TEST_F(PosixStore, RefusesAWriteAheadLogWithAGapThatPassesTheIntegrityCheck) {
-  copy_while_stopped(index_path, backup_path);
-  store->write_record("producers", Bytes{1});
-  reopen_store();
-  save_blocks(0, 1);
-  fs::copy(index_path + "-wal", backup_path + "-wal");
-  store.reset();
-  fs::copy(backup_path + "-wal", index_path + "-wal", fs::copy_options::overwrite_existing);
-  fs::copy(backup_path, index_path, fs::copy_options::overwrite_existing);
-  for (int start_count = 0; start_count < 2; ++start_count) {
-    EXPECT_TRUE(throws_error<StorageError>([&] { reopen_store(); }, "delete the -wal file"));
+TEST_F(PosixStore, RebuildsARestoredIndexBesideANewerWriteAheadLog) {
+  // The gap of the second case passes the integrity check.
+  for (const bool has_block_in_gap : {true, false}) {
+    store.reset();
+    fs::remove_all(data_path);
+    reopen_store();
+    copy_while_stopped(index_path, backup_path);
+    has_block_in_gap ? save_blocks(0, 1) : store->write_record("producers", Bytes{1});
+    store.reset();
+    fs::remove(index_path + "-wal");
+    reopen_store();
+    save_blocks(1, 2);
+    const StoreDump expected = dump_store(*store);
+    fs::copy(index_path + "-wal", backup_path + "-wal", fs::copy_options::overwrite_existing);
+    store.reset();
+    fs::copy(backup_path + "-wal", index_path + "-wal", fs::copy_options::overwrite_existing);
+    copy_while_stopped(backup_path, index_path);
+    EXPECT_TRUE(dump_store(*store) == expected);
   }
-  fs::remove(index_path + "-wal");
-  reopen_store();
-  EXPECT_TRUE(has_intact_block(*store, chain[0]));
 }
 
-TEST_F(PosixStore, DamagedIndexIsRefusedAndCanBeRebuilt) {
+TEST_F(PosixStore, RecoveryHoldsOnlyValidFilesAndNeverReplacesTheOnlyIndex) {
   save_blocks(0, 4);
   store.reset();
+  fs::remove(CommitLog(get_posix_file_system(), data_path + "/blocks", 0).get_path());
+  fs::remove(index_path + "-wal");
   fs::resize_file(index_path, 10'000);
   EXPECT_TRUE(throws_error<StorageError>([&] { reopen_store(); }, "rebuild it"));
+  EXPECT_TRUE(throws_error<StorageError>([&] { recover_store(data_path); }, "rebuild it"));
   fs::remove(index_path);
   flip_bit(get_block_path(chain[3]), 5'000);
+  recover_store(data_path);
   reopen_store();
   EXPECT_EQ(store->get_totals().log_end.entry_count, 3U);
   EXPECT_TRUE(has_intact_block(*store, chain[2]));
-  EXPECT_FALSE(fs::exists(get_block_path(chain[3])));
+  EXPECT_FALSE(store->find_entry(chain[3]->block_id));
 }
 
 TEST_F(PosixStore, DamagedBlockFileIsNeverServedAndCanBeReplaced) {

@@ -104,6 +104,30 @@ inline std::vector<BlockReference> read_whole_log(BlockStore& store, LogCursor c
   return entries;
 }
 
+/// Everything that a store reports, apart from the contents of its blocks.
+struct StoreDump {
+  IndexTotals totals;
+  std::map<std::string, Bytes, std::less<>> records;
+  std::vector<std::pair<std::string, BlockEvent>> events;
+  std::vector<BlockReference> held_log;
+  std::vector<BlockReference> header_log;
+  std::vector<BlockId> side_ids;
+
+  bool operator==(const StoreDump&) const = default;
+};
+
+inline StoreDump dump_store(DiskBlockStore& store) {
+  const StoredState state = store.load_state(0);
+  StoreDump dump{state.totals, state.records};
+  for (const LoggedEvent& event : read_all_events(store))
+    dump.events.emplace_back(event.event_id, event);
+  dump.held_log = read_whole_log(store);
+  dump.header_log = store.read_header_log({}, state.totals.header_log_end, SIZE_MAX, 0).entries;
+  for (const IndexedBlock& block : store.find_side_blocks(0, INT64_MAX))
+    dump.side_ids.push_back(block.block_id);
+  return dump;
+}
+
 inline bool are_bytes_equal(ByteSpan left, ByteSpan right) {
   return std::equal(left.begin(), left.end(), right.begin(), right.end());
 }

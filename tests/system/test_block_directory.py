@@ -9,22 +9,19 @@ import tempfile
 import pytest
 
 from block_format import CHAIN_ID, encode_list
-from disk_faults import delete_index
+from disk_faults import delete_index, get_start_error, recover_storage
 from ledger_requests import prune_blocks
 from node_process import run_program, wait_until
 from test_full_disk import run_or_skip
 
 
-def get_start_error(node, directory):
-    addresses = ["--listen", "127.0.0.1:0", "--api-listen", "127.0.0.1:0"]
-    options = ["--data-dir", directory, "--chain", node.options["chain"], *addresses]
-    return run_program("run", *options, expected_status=1).stderr.decode()
-
-
 @contextlib.contextmanager
-def mount_block_directory(node, *arguments):
+def mount_block_directory(node, *arguments, is_new=True):
     if os.geteuid() != 0:
         pytest.skip("mounting is impossible: it requires root")
+    if is_new:
+        empty_directory(node.directory / "blocks")
+        delete_index(node)
     run_or_skip("mount", *arguments, node.directory / "blocks")
     try:
         node.start()
@@ -67,19 +64,17 @@ def test_copy_cannot_use_the_linked_blocks_of_its_original(node, tmp_path):
         node.stop()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="no file names the original before its first start"
-)
 def test_copy_that_starts_first_cannot_take_the_linked_blocks(node, tmp_path):
-    node.publish_chain(1)
+    (block_id,) = node.publish_chain(1)
     node.stop()
     directory = node.directory
     (directory / "blocks").symlink_to((directory / "blocks").rename(tmp_path / "disk"))
-    node.directory = shutil.copytree(directory, tmp_path / "copy", symlinks=True)
-    with contextlib.suppress(AssertionError):
-        node.start()
-    owner_paths = [path.read_text() for path in directory.glob("blocks/owner")]
-    assert str(node.directory) not in owner_paths
+    copy_directory = shutil.copytree(directory, tmp_path / "copy", symlinks=True)
+    assert "in use by the data directory" in get_start_error(node, copy_directory)
+    result = run_program("wipe", "--data-dir", copy_directory, expected_status=1)
+    assert b"in use by the data directory" in result.stderr
+    node.start()
+    node.wait_for_transactions(block_id)
 
 
 def test_start_is_refused_while_the_block_directory_is_unmounted(node, tmp_path):
@@ -88,50 +83,36 @@ def test_start_is_refused_while_the_block_directory_is_unmounted(node, tmp_path)
     disk_directory.mkdir()
     with mount_block_directory(node, "--bind", disk_directory):
         block_id = node.publish_chain(1)[0]
-    assert "mount it, or delete" in get_start_error(node, node.directory)
+    assert "mount it" in get_start_error(node, node.directory)
     # systemd's ReadWritePaths makes the underlying directory a mount point too.
     block_directory = node.directory / "blocks"
     run_or_skip("mount", "--bind", block_directory, block_directory)
     try:
-        assert "mount it, or delete" in get_start_error(node, node.directory)
+        assert "mount it" in get_start_error(node, node.directory)
     finally:
         subprocess.run(["umount", "--lazy", block_directory], check=True)
-    with mount_block_directory(node, "--bind", disk_directory):
+    with mount_block_directory(node, "--bind", disk_directory, is_new=False):
         node.wait_for_transactions(block_id)
 
     empty_directory(disk_directory)
-    delete_index(node)
     with mount_block_directory(node, "--bind", disk_directory):
         node.publish_chain(1)
-    (node.directory / "blocks-mount").unlink()
+    recover_storage(node)
     node.start()
-
-
-def test_refusal_of_a_backup_without_an_owner_file_names_the_remedy(node, tmp_path):
-    node.stop()
-    disk_directory = tmp_path / "disk"
-    disk_directory.mkdir()
-    with mount_block_directory(node, "--bind", disk_directory):
-        block_id = node.publish_chain(1)[0]
-        node.stop()
-        (disk_directory / "owner").unlink()  # A backup of version 0.4.0 lacks it.
-        assert "lacks its owner file" in get_start_error(node, node.directory)
-        (node.directory / "blocks-mount").unlink()
-        node.start()
-        node.wait_for_transactions(block_id)
 
 
 def test_wipe_may_remove_a_link_to_another_file_system(node):
     node.stop()
     link_path = node.directory / "blocks"
     shutil.rmtree(link_path)
+    delete_index(node)
     with tempfile.TemporaryDirectory(dir="/dev/shm") as disk_directory:
         link_path.symlink_to(disk_directory)
         node.start()
         node.publish_chain(1)
         node.stop()
     link_path.unlink()
-    assert "mount it, or delete" in get_start_error(node, node.directory)
+    assert "mount it" in get_start_error(node, node.directory)
     shutil.rmtree(link_path)
     delete_index(node)
     node.start()

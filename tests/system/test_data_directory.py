@@ -5,13 +5,12 @@ import hashlib
 import json
 import shutil
 import signal
-import sqlite3
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from block_format import encode_list, make_transactions
-from disk_faults import wipe_storage
+from disk_faults import delete_index, edit_index, get_start_error, install_fixture
 from node_process import REPOSITORY, wait_until
 from test_full_disk import mount_file_system
 
@@ -34,11 +33,13 @@ def assert_contains(actual, expected):
 def test_old_directory_keeps_every_block_event_id_and_decision(node, format_version):
     fixture_directory = REPOSITORY / f"tests/storage/format-{format_version}"
     expected = json.loads((fixture_directory / "expected.json").read_text())
-    node.stop()
-    shutil.copytree(fixture_directory / "data", node.directory, dirs_exist_ok=True)
-    for _ in range(2):
+    install_fixture(node, format_version)
+    for start_count in range(3):
         node.stop()
+        if start_count == 2:
+            delete_index(node)
         node.start()
+        assert not [*node.directory.glob("producer-limits"), *node.directory.glob("blocks/*.undo")]
         assert_contains(node.get_status(), expected["status"])
         assert_contains(node.read_events(len(expected["events"])), expected["events"])
         for target, response in expected["responses"].items():
@@ -55,11 +56,8 @@ def test_old_directory_keeps_every_block_event_id_and_decision(node, format_vers
 @pytest.mark.parametrize("format_version", [1, 2, 3])
 def test_upgrade_counts_the_blocks_of_an_unfinished_prune_once(node, format_version):
     """Format 3 stands for a directory whose counts an earlier upgrade has left too low."""
-    node.stop()
-    wipe_storage(node)  # Beside this node's undo file, the fixture would be a restored index.
-    fixture_directory = REPOSITORY / f"tests/storage/format-{format_version}/data"
-    shutil.copytree(fixture_directory, node.directory, dirs_exist_ok=True)
-    with contextlib.closing(sqlite3.connect(node.directory / "index.sqlite")) as index, index:
+    install_fixture(node, format_version)
+    with edit_index(node.directory) as index:
         index.execute("UPDATE pruning SET below_height = 4")
         if format_version > 1:
             index.execute(
@@ -74,12 +72,10 @@ def test_upgrade_counts_the_blocks_of_an_unfinished_prune_once(node, format_vers
 
 
 def test_upgrade_with_a_checkpoint_starts_on_a_full_disk(node, tmp_path):
-    node.stop()
-    wipe_storage(node)
-    shutil.copytree(FORMAT_2_DIRECTORY / "data", node.directory, dirs_exist_ok=True)
+    install_fixture(node, 2)
     expected = json.loads((FORMAT_2_DIRECTORY / "expected.json").read_text())
     checkpoint = bytes([2]) + bytes.fromhex(expected["events"][0]["parent_id"])
-    with contextlib.closing(sqlite3.connect(node.directory / "index.sqlite")) as index, index:
+    with edit_index(node.directory) as index:
         index.execute("REPLACE INTO records VALUES ('checkpoint', ?)", [checkpoint])
     (node.directory / "reserved-space").write_bytes(bytes(512 << 10))
     original_directory = node.directory
@@ -96,10 +92,25 @@ def test_upgrade_with_a_checkpoint_starts_on_a_full_disk(node, tmp_path):
             shutil.rmtree(node.directory)
 
 
+def test_upgrade_refuses_blocks_that_are_unmounted_or_have_another_owner(node, tmp_path):
+    install_fixture(node, 4)
+    (node.directory / "blocks-mount").write_text("/mnt")
+    assert "mount it, or delete" in get_start_error(node)
+    block_directory = node.directory / "blocks"
+    block_directory.symlink_to(block_directory.rename(tmp_path / "disk"))
+    (block_directory / "owner").write_text(str(node.directory.resolve()))
+    copy_directory = shutil.copytree(node.directory, tmp_path / "copy", symlinks=True)
+    assert "in use by the data directory" in get_start_error(node, copy_directory)
+    node.start()
+    assert node.get_status()["held_block_count"] == 3
+    node.stop()
+    assert "in use by the data directory" in get_start_error(node, copy_directory)
+
+
 def add_prunable_blocks(directory, block_count):
     """Adds invalid blocks at height 3 to a format 2 index. A prune reads no header or file."""
     block_ids = [hashlib.sha256(b"%d" % index).digest() for index in range(block_count)]
-    with contextlib.closing(sqlite3.connect(directory / "index.sqlite")) as index, index:
+    with edit_index(directory) as index:
         index.executemany(
             "INSERT INTO blocks VALUES (?1, ?2, ?2, 3, 2, NULL, 0, zeroblob(250))",
             enumerate(block_ids, start=100),
@@ -116,8 +127,7 @@ def add_prunable_blocks(directory, block_count):
 
 
 def test_block_is_saved_during_a_long_prune(node):
-    node.stop()
-    shutil.copytree(FORMAT_2_DIRECTORY / "data", node.directory, dirs_exist_ok=True)
+    install_fixture(node, 2)
     paths = add_prunable_blocks(node.directory, 20_000)
     node.start()
     tip_id = node.get_status()["tip_id"]

@@ -7,6 +7,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 from block_format import encode_list
+from disk_faults import recover_storage
 from ledger_requests import (
     archive_block,
     prune_blocks,
@@ -119,10 +120,11 @@ def test_orphans_at_a_huge_height_can_be_listed_and_reclaimed(start_node):
     orphan_ids = producer.publish_chain(3, UNKNOWN_ID)
     node.wait_for_status(missing_block_count=3, held_block_count=1)
     assert {read_block(node, block_id).status for block_id in orphan_ids} == {503}
-    # Only a start holds a block without its parent's header, if it finds that block's file.
+    # Only a recovery holds a block without its parent's header, if it finds that block's file.
     node.stop()
     for block_id in orphan_ids:
         shutil.copy(producer.directory / f"blocks/{block_id}.block", node.directory / "blocks")
+    recover_storage(node)
     node.start()
     node.wait_for_status(held_block_count=4)
     listed_blocks = json.loads(run_command(node, "side-blocks", "--json"))["blocks"]

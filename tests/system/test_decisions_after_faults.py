@@ -5,16 +5,22 @@ import shutil
 import signal
 import subprocess
 
-import pytest
-
 from block_format import encode_list
-from disk_faults import back_up_index, delete_index, restore_index
+from disk_faults import (
+    back_up_index,
+    back_up_running_node,
+    delete_index,
+    edit_index,
+    get_commit_log,
+    install_fixture,
+    recover_storage,
+    restart_with_index,
+)
 from ledger_requests import read_block, reject_block
 from node_process import PROGRAM, TIMEOUT_S, run_program, wait_until
 from test_full_disk import fill_disk, mount_file_system
 from test_producer_limits import OTHER_KEY, set_producers
 from test_start_up_recovery import get_block_path
-from test_undo_files import back_up_running_node, restart_with_index
 
 
 def test_revocation_after_a_rebuild_survives_an_index_restore(node, producer_key):
@@ -29,11 +35,6 @@ def test_revocation_after_a_rebuild_survives_an_index_restore(node, producer_key
     assert node.get_json("/v1/producers") == expected_producers
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="start-up cannot identify the file of an uncommitted block",
-)
 def test_uncommitted_block_of_a_revoked_key_is_not_held_at_start(node, start_node):
     producer = start_node()
     (block_id,) = producer.publish_chain(1)
@@ -74,11 +75,12 @@ def test_restore_of_the_former_node_key_and_index_loses_no_block(node, producer_
 
 def test_start_without_the_memory_for_an_unindexed_block_loses_nothing(node, producer_key):
     set_producers(node, {"key": OTHER_KEY})
-    backup = back_up_running_node(node)
     set_producers(node, {"key": producer_key.public_key})
     block_id = node.publish_block([bytes([index]) * (4 << 20) for index in range(16)])
     node.stop()
-    restore_index(node, backup)
+    get_commit_log(node).unlink()
+    delete_index(node)
+    recover_storage(node)
     addresses = ["--listen", "127.0.0.1:0", "--api-listen", "127.0.0.1:0"]
     options = ["--data-dir", node.directory, "--chain", node.options["chain"], *addresses]
     command = ["prlimit", f"--data={48 << 20}", PROGRAM, "run", *options]
@@ -89,24 +91,18 @@ def test_start_without_the_memory_for_an_unindexed_block_loses_nothing(node, pro
     assert read_block(node, block_id).status == 200
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="version 0.4.0 does not update the generation file"
-)
-def test_unfinished_rejection_during_a_downgrade_survives_the_upgrade(node, tmp_path):
-    (block_id,) = node.publish_chain(1)
-    backup = back_up_running_node(node)
-    contents = get_block_path(node, block_id).read_bytes()
-    (generation_path,) = node.directory.glob("blocks/*.undo")
-    # Without the file, the node behaves like version 0.4.0.
-    moved_path = generation_path.rename(tmp_path / "generation")
-    restart_with_index(node, backup)
-    reject_block(node, block_id).get_json()
-    node.stop()
-    # A crash between the commit and the deletion leaves this file.
-    get_block_path(node, block_id).write_bytes(contents)
-    moved_path.rename(generation_path)
+def test_unfinished_rejection_during_a_downgrade_survives_the_upgrade(node):
+    install_fixture(node, 4)
+    with edit_index(node.directory) as index:
+        # Version 0.4.0 has committed a rejection in an earlier index, and has not deleted the file.
+        index.execute("DELETE FROM records WHERE name = 'generations'")
+        sequence, block_id = index.execute(
+            "SELECT held_sequence, block_id FROM stored_blocks WHERE flags = 1"
+        ).fetchone()
+        index.execute("UPDATE marks SET flags = 11 WHERE held_sequence = ?", [sequence])
+    assert get_block_path(node, block_id.hex()).exists()
     node.start()
-    assert read_block(node, block_id).status == 410
+    assert read_block(node, block_id.hex()).status == 410
 
 
 def test_uncommitted_child_of_a_rejected_block_is_not_relayed(node, start_node, tmp_path):
@@ -143,8 +139,8 @@ def test_uncommitted_child_of_a_rejected_block_is_not_relayed(node, start_node, 
         assert read_block(peer, child_id).status == 404
 
 
-def test_revocation_does_not_write_to_the_block_directory(node):
-    """That directory may be on a slower disk than the index."""
+def test_revocation_changes_no_name_in_the_block_directory(node):
+    """The sync of a large directory can be slow."""
     expected_paths = set(node.directory.glob("blocks/*"))
     set_producers(node, {"key": OTHER_KEY})
     assert set(node.directory.glob("blocks/*")) == expected_paths

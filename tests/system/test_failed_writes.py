@@ -5,8 +5,9 @@ import signal
 import pytest
 
 from block_format import encode_list
-from disk_faults import wipe_storage
+from disk_faults import get_commit_log
 from ledger_requests import prune_blocks, read_block, reject_block, set_head, undo_rejection
+from node_process import run_program
 from system_call_faults import inject_errors
 
 SYNC_CALLS = "fsync,fdatasync"
@@ -47,7 +48,7 @@ def test_failed_decision_has_no_effect_after_a_restart(node, producer_key, kind,
         ),
     }[kind]
     expected_state = read_state(node, block_ids)
-    with inject_errors(node, node.directory / "index.sqlite-wal", SYNC_CALLS):
+    with inject_errors(node, get_commit_log(node), SYNC_CALLS):
         assert send_decision().status == 503
         # A failed commit may be on the disk, so a request that changes nothing needs a sync too.
         assert not is_reversed or send_reversal().status == 503
@@ -59,21 +60,31 @@ def test_failed_decision_has_no_effect_after_a_restart(node, producer_key, kind,
     assert read_state(node, block_ids) == expected_state
 
 
+def test_decision_that_the_index_refuses_has_no_effect_after_a_restart(node):
+    block_ids = node.publish_chain(3)
+    expected_state = read_state(node, block_ids)
+    with inject_errors(node, node.directory / "index.sqlite-wal", "pwrite64"):
+        assert reject_block(node, block_ids[2]).status == 503
+    node.stop(signal.SIGKILL)
+    node.start()
+    assert read_state(node, block_ids) == expected_state
+
+
 def test_repeated_prune_needs_a_sync_after_a_failed_commit(node):
     block_ids = node.publish_chain(3)
-    with inject_errors(node, node.directory / "index.sqlite-wal", SYNC_CALLS):
+    with inject_errors(node, get_commit_log(node), SYNC_CALLS):
         assert set_head(node, block_ids[0]).status == 503
         assert prune_blocks(node, 0).status == 503
     prune_blocks(node, 0).get_json()
 
 
-def test_revocation_is_saved_after_a_failed_write_of_the_limits(node, producer_key):
+def test_revocation_is_saved_after_a_failed_admission(node, producer_key):
     set_producer(node, "ab" * 32).get_json()
-    with inject_errors(node, node.directory, SYNC_CALLS):
+    with inject_errors(node, get_commit_log(node), SYNC_CALLS):
         assert set_producer(node, producer_key.public_key).status == 503
     set_producer(node, "ab" * 32).get_json()
     node.stop(signal.SIGKILL)
-    wipe_storage(node)
+    run_program("wipe", "--data-dir", node.directory)
     node.start()
     target = f"/v1/blocks?parent={node.get_status()['tip_id']}"
     assert b"not in the producer set" in node.send_request("POST", target, encode_list([b"a"])).body

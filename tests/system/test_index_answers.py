@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from block_format import CHAIN_ID
+from disk_faults import reset_decisions
 from ledger_requests import (
     archive_block,
     prune_blocks,
@@ -27,10 +28,9 @@ def restart_node(node, **options):
     node.start()
 
 
-def delete_index(node):
+def stop_and_reset_decisions(node):
     node.stop()
-    for path in node.directory.glob("index.sqlite*"):
-        path.unlink()
+    reset_decisions(node)
 
 
 def undo_prune(node, from_height):
@@ -86,7 +86,7 @@ def test_recovered_blocks_are_delivered_before_the_api_opens(node):
     tip_id = CHAIN_ID
     for _ in range(100):
         tip_id = node.publish_block([], tip_id)
-    delete_index(node)
+    stop_and_reset_decisions(node)
     node.start()
     node.publish_block([], tip_id)
 
@@ -95,11 +95,11 @@ def test_undo_of_a_prune_below_the_checkpoint_is_refused(node):
     chain = node.publish_chain(5)
     imports = [archive_block(node, block_id) for block_id in chain[:3]]
     assert prune_blocks(node, 4).status == 200
-    delete_index(node)
+    stop_and_reset_decisions(node)
     restart_node(node, checkpoint=f"3:{chain[2]}")
-    assert "rebuild the index" in undo_prune(node, 1).get_error_message(409)
+    assert "wipe --keep-blocks" in undo_prune(node, 1).get_error_message(409)
     assert undo_prune(node, 4).status == 200
-    delete_index(node)
+    stop_and_reset_decisions(node)
     restart_node(node, checkpoint=None)
     assert [node.send_request(*request).status for request in imports] == [201] * 3
     node.wait_for_status(tip_id=chain[-1], held_block_count=5)

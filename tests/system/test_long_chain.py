@@ -2,8 +2,8 @@
 
 import hashlib
 import json
-import shutil
 
+from disk_faults import install_fixture
 from node_process import REPOSITORY
 
 FORMAT_1_DIRECTORY = REPOSITORY / "tests/storage/format-1"
@@ -34,8 +34,7 @@ def test_format_1_directory_gives_the_same_answers(node):
     expected = json.loads((FORMAT_1_DIRECTORY / "expected.json").read_text())
     for event in expected["events"]:
         event["extra"] = expected["responses"][f"/v1/blocks/{event['block_id']}"]["body"]["extra"]
-    node.stop()
-    shutil.copytree(FORMAT_1_DIRECTORY / "data", node.directory, dirs_exist_ok=True)
+    install_fixture(node, 1)
     for _ in range(2):
         node.stop()
         node.start()

@@ -10,7 +10,7 @@ from types import SimpleNamespace
 import pytest
 
 from local_node import CheckError
-from node_process import BIN_DIRECTORY, REPOSITORY, wait_until
+from node_process import BIN_DIRECTORY, REPOSITORY, run_program, wait_until
 from power_loss.check import check_height_index
 
 
@@ -74,15 +74,13 @@ def test_check_detects_a_deleted_block_file(tmp_path):
 
 def test_check_detects_lost_decisions(tmp_path):
     run_and_kill_load(tmp_path)
-    for path in tmp_path.glob("data/ledger-node/index.sqlite*"):
-        path.unlink()
+    run_program("wipe", "--keep-blocks", "--data-dir", tmp_path / "data/ledger-node")
     assert "ledger-node: head_height=0" in run_check(tmp_path, expected_status=1)
 
 
 def test_check_detects_a_rebuilt_event_log(tmp_path):
     run_and_kill_load(tmp_path)
-    for path in tmp_path.glob("data/node0/index.sqlite*"):
-        path.unlink()
+    run_program("wipe", "--keep-blocks", "--data-dir", tmp_path / "data/node0")
     assert "node0: event 0 is" in run_check(tmp_path, expected_status=1)
 
 

@@ -6,7 +6,8 @@ import pytest
 
 import blockrelay_client as relay
 from block_format import CHAIN_ID
-from disk_faults import wipe_storage
+from disk_faults import get_commit_log
+from node_process import run_program
 
 KEY, OTHER_KEY = "ab" * 32, "cd" * 32
 
@@ -27,7 +28,7 @@ def test_change_is_durable_and_safe_to_repeat(node, producer_key):
         node.start()
         assert client.get_producers() == expected
     node.stop()
-    wipe_storage(node)
+    run_program("wipe", "--data-dir", node.directory)
     node.start()
     with pytest.raises(relay.ApiError, match="not in the producer set"):
         client.publish_block(CHAIN_ID, [b"a"])
@@ -64,3 +65,11 @@ def test_large_set_is_read_in_pages_that_a_change_does_not_shift(node):
     cursor = node.get_json("/v1/producers")["next_cursor"]
     client.change_producers(remove=[entries[0]["key"], entries[65_535]["key"]])
     assert node.get_json(f"/v1/producers?after={cursor}") == {"producers": entries[65_536:]}
+
+
+def test_change_appends_only_itself_to_the_commit_log(node):
+    client = relay.RelayClient(node.directory)
+    client.set_producers([{"key": f"{index:064x}"} for index in range(5_000)])
+    initial_bytes = len(get_commit_log(node).read_bytes().rstrip(b"\0"))
+    client.change_producers([{"key": KEY}], remove=[f"{7:064x}"])
+    assert 0 < len(get_commit_log(node).read_bytes().rstrip(b"\0")) - initial_bytes < 8_192

@@ -1,14 +1,20 @@
-"""The ledger's limits on configured producers survive a wipe of the storage."""
+"""The ledger's producer set survives a wipe, a restored index and an upgrade."""
 
-import contextlib
 import signal
-import sqlite3
 
 import pytest
 
 from block_format import CHAIN_ID, encode_list
-from disk_faults import back_up_index, restore_index, wipe_storage
+from disk_faults import (
+    back_up_index,
+    edit_index,
+    get_commit_log,
+    install_fixture,
+    restore_index,
+    wipe_storage,
+)
 from node_process import run_program
+from system_call_faults import inject_errors
 
 OTHER_KEY = "ab" * 32
 
@@ -19,7 +25,7 @@ def set_producers(node, *producers):
 
 def wipe_and_restart(node):
     node.stop(signal.SIGKILL)
-    wipe_storage(node)
+    run_program("wipe", "--data-dir", node.directory)
     node.start()
 
 
@@ -30,12 +36,16 @@ def assert_publish_is_refused(node, parent_id):
 
 @pytest.mark.parametrize("is_upgraded", [False, True])
 def test_revoked_key_stays_revoked_until_the_ledger_admits_it(node, producer_key, is_upgraded):
-    set_producers(node, {"key": OTHER_KEY, "last_height": 5})
-    if is_upgraded:  # An older program has saved the set, but no limits.
+    if is_upgraded:  # Version 0.5.0 has left this file, and its node was wiped.
         node.stop()
-        (node.directory / "producer-limits").unlink(missing_ok=True)
-        node.start()
+        wipe_storage(node)
+        limits = f"{producer_key.public_key}\n{OTHER_KEY} 0 5\n"
+        (node.directory / "producer-limits").write_text(limits)
+    else:
+        set_producers(node, {"key": OTHER_KEY, "last_height": 5})
     node.options["producer"] = [producer_key.public_key, OTHER_KEY]
+    node.stop()
+    node.start()
     wipe_and_restart(node)
     assert_publish_is_refused(node, CHAIN_ID)
     assert [entry["key"] for entry in node.get_json("/v1/producers")["producers"]] == [OTHER_KEY]
@@ -90,24 +100,16 @@ def test_restored_index_keeps_a_later_limit_of_an_unconfigured_key(node, produce
     assert node.get_json("/v1/producers") == expected_producers
 
 
-@pytest.mark.parametrize("is_admission_listed", [False, True])
-def test_revocation_with_a_failed_file_write_survives_a_restore(
-    node, producer_key, is_admission_listed
-):
+def test_revocation_that_follows_a_failed_write_survives_a_restore(node, producer_key):
     producers = [{"key": producer_key.public_key}, {"key": OTHER_KEY}]
-    if is_admission_listed:
-        set_producers(node, *producers)
-    (node.directory / "producer-limits.new").mkdir()
-    node.send_request("PUT", "/v1/producers", {"producers": producers})
-    assert OTHER_KEY in str(node.get_json("/v1/producers"))
+    set_producers(node, *producers)
     node.stop()
     backup = back_up_index(node)
     node.start()
-    assert node.send_request("PUT", "/v1/producers", {"producers": producers[:1]}).status == 503
+    with inject_errors(node, get_commit_log(node), "fdatasync"):
+        assert node.send_request("PUT", "/v1/producers", {"producers": producers[:1]}).status == 503
+    set_producers(node, producers[0])
     node.stop(signal.SIGKILL)
-    (node.directory / "producer-limits.new").rmdir()
-    node.start()
-    node.stop()
     restore_index(node, backup)
     node.start()
     assert OTHER_KEY not in str(node.get_json("/v1/producers"))
@@ -118,13 +120,13 @@ def check_restored_producers(node, producer_key, successive_ranges, is_configure
     backups = []
     for ranges in successive_ranges:
         set_producers(node, {"key": producer_key.public_key}, *ranges)
-        producers = node.get_json("/v1/producers")
+        expected_producers = node.get_json("/v1/producers")
         node.stop()
-        backups.append((back_up_index(node), producers))
+        backups.append(back_up_index(node))
         if is_configured and ranges:
             node.options["producer"] = [producer_key.public_key, OTHER_KEY]
         node.start()
-    for backup, expected_producers in backups:
+    for backup in backups:
         node.stop()
         restore_index(node, backup)
         for _ in range(2):
@@ -152,15 +154,15 @@ def test_invalid_set_on_a_restored_index_changes_no_limit(node):
     backup = back_up_index(node)
     node.start()
     set_producers(node, {"key": OTHER_KEY})
+    expected_producers = node.get_json("/v1/producers")
     node.stop()
-    expected_limits = (node.directory / "producer-limits").read_text()
     restore_index(node, backup)
     node.start()
     body = {"producers": [{"key": OTHER_KEY, "first_height": 2, "last_height": 1}]}
     node.send_request("PUT", "/v1/producers", body).get_error_message(400)
     node.stop()
     node.start()
-    assert (node.directory / "producer-limits").read_text() == expected_limits
+    assert node.get_json("/v1/producers") == expected_producers
 
 
 def test_restart_on_a_restored_index_adds_no_range(node):
@@ -179,32 +181,37 @@ def test_restart_on_a_restored_index_adds_no_range(node):
     assert node.get_json("/v1/producers") == expected_producers
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="an index of version 0.4.0 looks like a restored one"
-)
-def test_upgrade_keeps_an_extension_that_the_limits_file_lacks(node):
-    set_producers(node, {"key": OTHER_KEY, "last_height": 9})
-    (node.directory / "producer-limits.new").mkdir()
-    body = {"producers": [{"key": OTHER_KEY}]}
-    node.send_request("PUT", "/v1/producers", body).get_error_message(503)
-    expected_producers = node.get_json("/v1/producers")
-    node.stop()
-    # Version 0.4.0 writes neither the digest nor the generation file.
-    with contextlib.closing(sqlite3.connect(node.directory / "index.sqlite")) as index, index:
-        index.execute("DELETE FROM records WHERE name = 'producer_limits_digest'")
-    next(node.directory.glob("blocks/*.undo")).unlink()
+def upgrade_with_limit(node, last_height, has_digest):
+    """The fixture's index limits its producer to height 1,000. Returns the resulting limit."""
+    install_fixture(node, 4)
+    limits_path = node.directory / "producer-limits"
+    limits = limits_path.read_text()
+    assert " 0 1000\n" in limits
+    limits_path.write_text(limits.replace(" 0 1000\n", f" 0 {last_height}\n"))
+    if not has_digest:
+        with edit_index(node.directory) as index:
+            index.execute("DELETE FROM records WHERE name = 'producer_limits_digest'")
     node.start()
-    assert node.get_json("/v1/producers") == expected_producers
+    (producer,) = node.get_json("/v1/producers")["producers"]
+    return producer["last_height"]
+
+
+def test_upgrade_keeps_an_extension_that_the_limits_file_lacks(node):
+    """Version 0.4.0 writes no digest."""
+    assert upgrade_with_limit(node, 9, has_digest=False) == 1000
+
+
+def test_upgrade_of_a_restored_index_keeps_a_later_limit(node):
+    assert upgrade_with_limit(node, 9, has_digest=True) == 9
 
 
 def test_admission_survives_a_restart_with_an_outdated_limits_file(node, producer_key):
-    set_producers(node, {"key": OTHER_KEY})
-    (node.directory / "producer-limits.new").mkdir()
-    body = {"producers": [{"key": producer_key.public_key}]}
-    assert "set applies" in node.send_request("PUT", "/v1/producers", body).get_error_message(503)
+    upgrade_with_limit(node, 1000, has_digest=True)
+    set_producers(node, {"key": producer_key.public_key})
     node.stop(signal.SIGKILL)
+    (node.directory / "producer-limits").write_text(f"{producer_key.public_key}\n")
     node.start()
-    node.publish_chain(1)
+    node.publish_chain(1, node.get_status()["tip_id"])
 
 
 def test_malformed_limits_are_reported_at_start(node):

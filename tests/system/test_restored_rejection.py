@@ -1,4 +1,4 @@
-"""A restored index loses the decisions that would delete a block file, and keeps the others."""
+"""A restored index neither brings back an undone rejection nor loses a current one."""
 
 import shutil
 import signal
@@ -6,10 +6,10 @@ import signal
 import pytest
 
 from blockrelay_client import RelayClient
-from disk_faults import back_up_index, delete_index, restore_index
-from fault_record.decision_states import build_model
+from disk_faults import back_up_index, delete_index, reset_decisions, restore_index
 from ledger_requests import (
     archive_block,
+    import_blocks,
     prune_blocks,
     read_block,
     reject_block,
@@ -18,7 +18,6 @@ from ledger_requests import (
 )
 from node_process import get_program_output
 from test_producer_limits import set_producers
-from test_undo_files import import_blocks
 
 
 def test_restored_rejection_deletes_no_block_above_a_pruned_range(start_node):
@@ -40,34 +39,8 @@ def test_restored_rejection_deletes_no_block_above_a_pruned_range(start_node):
     restore_index(node, backup)
     node.start()
     node.wait_for_status(peer_count=1, ready=True)
-    assert node.send_request("GET", f"/v1/blocks/{rejected_id}").status != 410
+    assert read_block(node, rejected_id).get_json(410)["error"]["code"] == "block_pruned"
     assert node.send_request("GET", f"/v1/blocks/{tip_id}").status == 200
-
-
-def test_record_checker_keeps_the_decisions_that_no_block_file_contradicts():
-    blocks = {
-        "root": dict(height=0, parent_id=None),
-        "parent": dict(height=1, parent_id="root"),
-        "side": dict(height=1, parent_id="root"),
-        "child": dict(height=2, parent_id="parent"),
-    }
-    decisions = [("reject", "parent"), ("reject", "side"), ("prune", 3)]
-    entries = [
-        *(dict(kind="decision", status=200, action=name, value=value) for name, value in decisions),
-        dict(kind="backup"),
-        dict(kind="generation", generation=1, cause="index_restore"),
-        dict(kind="files", generation=1, cause="index_restore", previous_ids=["child"]),
-    ]
-    records = [
-        dict(node="n0", generation=0, start=index, end=index) | entry
-        for index, entry in enumerate(entries)
-    ]
-    nodes = {"n0": dict(retain_count=0)}
-    model = build_model(dict(blocks=blocks, nodes=nodes, links=[], records=records))
-    assert {
-        (state["rejected_ids"], state["min_prune"], state["max_prune"])
-        for state in model.states["n0", 1]
-    } == {(frozenset({"side"}), 2, 2)}
 
 
 def test_restored_rejection_deletes_no_block_above_a_damaged_file(start_node):
@@ -93,14 +66,7 @@ def test_restored_rejection_deletes_no_block_above_a_damaged_file(start_node):
     assert read_block(node, tip_id).status == 200
 
 
-REBUILD_MARK = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-restore-readmits-revoked-blocks.md"
-)
-
-
-@pytest.mark.parametrize(
-    "history", ["restart", "repeated_rejection", pytest.param("rebuild", marks=REBUILD_MARK)]
-)
+@pytest.mark.parametrize("history", ["restart", "repeated_rejection", "rebuild"])
 def test_restored_index_does_not_fetch_the_blocks_of_a_revoked_key(
     start_node, producer_key, tmp_path, history
 ):
@@ -135,7 +101,7 @@ def test_restored_index_does_not_fetch_the_blocks_of_a_revoked_key(
 
 
 @pytest.mark.parametrize("history", ["restart", "rebuild", "checkpoint", "merged_copy"])
-def test_rejection_below_a_gap_stays_only_if_it_applied_to_the_files(start_node, tmp_path, history):
+def test_rejection_below_a_gap_stays_unless_it_was_undone(start_node, tmp_path, history):
     producer, node = start_node(), start_node()
     block_ids = producer.publish_chain(5)
     imports = [archive_block(producer, block_id) for block_id in block_ids]
@@ -143,9 +109,10 @@ def test_rejection_below_a_gap_stays_only_if_it_applied_to_the_files(start_node,
     reject_block(node, block_ids[0]).get_json()
     node.stop()
     backup = back_up_index(node)
-    shutil.copytree(node.directory / "blocks", tmp_path / "blocks")
+    ignore_log = shutil.ignore_patterns("*.commits")
+    shutil.copytree(node.directory / "blocks", tmp_path / "blocks", ignore=ignore_log)
     if history == "rebuild":
-        delete_index(node)
+        reset_decisions(node)
     elif history == "checkpoint":
         node.options["checkpoint"] = f"4:{block_ids[3]}"
     node.start()
@@ -164,5 +131,6 @@ def test_rejection_below_a_gap_stays_only_if_it_applied_to_the_files(start_node,
             shutil.copytree(tmp_path / "blocks", node.directory / "blocks", dirs_exist_ok=True)
         restore_index(node, backup)
         node.start()
-        assert (read_block(node, block_ids[0]).status == 410) == (history == "restart")
+        code = read_block(node, block_ids[0]).get_json(410)["error"]["code"]
+        assert (code == "block_rejected") == (history in ("restart", "checkpoint"))
         assert read_block(node, block_ids[-1]).status == 200

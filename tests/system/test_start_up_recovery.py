@@ -1,11 +1,19 @@
 """Start-up keeps every block that may have been held."""
 
+import contextlib
 import shutil
 import signal
 
 import pytest
 
-from disk_faults import back_up_index, delete_index, restore_index
+from disk_faults import (
+    back_up_index,
+    delete_index,
+    get_commit_log,
+    recover_storage,
+    reset_decisions,
+    restore_index,
+)
 from ledger_requests import (
     archive_block,
     prune_blocks,
@@ -52,7 +60,7 @@ def test_read_error_at_start_up_deletes_no_block(node, is_incoming):
     if is_incoming:  # A power loss has reverted the rename.
         path = path.rename(path.with_name("99.incoming"))
     else:
-        delete_index(node)
+        reset_decisions(node)
     with pytest.raises(AssertionError, match=f"{path.name}.*Input/output error.*make it readable"):
         start_with_errors(node, path, "pread64")
     start_with_errors(node, path, "pread64", "error=EIO:when=1")
@@ -62,18 +70,29 @@ def test_read_error_at_start_up_deletes_no_block(node, is_incoming):
     assert_blocks_are_readable(node, block_ids)
 
 
-def test_read_error_of_the_index_is_no_reason_to_replace_it(node):
+def test_read_error_of_the_index_loses_nothing(node):
     node.publish_chain(3)
+    events = node.read_events(6)
     node.stop()
-    message = ""
-    # The node's own reads precede those of SQLite.
-    for call_index in range(4, 100, 4):
-        with pytest.raises(AssertionError, match="index.sqlite") as error:
+    for call_index in range(1, 30, 4):
+        with contextlib.suppress(AssertionError):
             injection = f"error=EIO:when={call_index}+"
             start_with_errors(node, node.directory / "index.sqlite", "pread64", injection)
-        if "rebuild it" in (message := str(error.value)):
-            break
-    assert "restart first" in message
+        node.stop()
+        node.start()
+        assert node.read_events(6) == events
+        node.stop()
+
+
+def test_read_error_of_the_commit_log_is_no_evidence_of_its_end(node):
+    node.publish_chain(3)
+    events = node.read_events(6)
+    node.stop()
+    delete_index(node)
+    with pytest.raises(AssertionError, match="commits.*Input/output error"):
+        start_with_errors(node, get_commit_log(node), "pread64", "error=EIO:when=9+")
+    node.start()
+    assert node.read_events(6) == events
 
 
 def test_rebuilt_index_holds_a_block_whose_rename_was_reverted(node):
@@ -210,6 +229,7 @@ def test_unindexed_competitor_of_a_finalized_block_is_not_held(start_node):
     competitor_id = other_node.publish_block([b"competitor"])
     node.stop()
     shutil.copy(get_block_path(other_node, competitor_id), node.directory / "blocks")
+    recover_storage(node)
     node.start()
     assert [block["block_id"] for block in node.get_json("/v1/blocks?height=1")["blocks"]] == [
         block_ids[0]

@@ -1,9 +1,8 @@
 """A block file that cannot be deleted affects no other block."""
 
-from ledger_requests import archive_block, prune_blocks
+from ledger_requests import archive_block, import_blocks, prune_blocks, undo_deletion
 from node_process import wait_until
 from test_start_up_recovery import assert_blocks_are_readable, get_block_path
-from test_undo_files import import_blocks, undo_deletion
 
 
 def make_undeletable(path):

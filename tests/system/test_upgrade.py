@@ -7,11 +7,10 @@ import subprocess
 import pytest
 
 from block_format import CHAIN, CHAIN_ID, encode_list, make_transactions
-from disk_faults import back_up_index
-from ledger_requests import read_block
+from disk_faults import back_up_index, get_start_error, restart_with_index, restore_index
+from ledger_requests import read_block, reject_block
 from node_process import PROGRAM, TIMEOUT_S
 from test_producer_limits import OTHER_KEY, set_producers
-from test_undo_files import restart_with_index
 
 PREVIOUS_PROGRAM = os.environ.get("BLOCKRELAY_PREVIOUS_PROGRAM")
 
@@ -119,3 +118,28 @@ def test_index_from_before_an_admission_by_the_previous_release_loses_no_block(
     node.launcher = (PROGRAM,)
     restart_with_index(node, backup)
     assert read_block(node, block_id).status == 200
+
+
+def test_index_of_the_previous_release_reverses_no_decision(start_node):
+    node = start_node(launcher=(PREVIOUS_PROGRAM,))
+    first_id, second_id = node.publish_chain(2)
+    node.stop()
+    backup = back_up_index(node)
+    node.launcher = (PROGRAM,)
+    node.start()
+    reject_block(node, second_id).get_json()
+    restart_with_index(node, backup)
+    assert read_block(node, second_id).status == 410
+
+    # The previous release ignores the commit log, so neither history is known to be the later one.
+    node.stop()
+    restore_index(node, backup)
+    node.launcher = (PREVIOUS_PROGRAM,)
+    node.start()
+    reject_block(node, first_id).get_json()
+    node.stop()
+    assert "delete blocks/*.commits" in get_start_error(node)
+    next(node.directory.glob("blocks/*.commits")).unlink()
+    node.launcher = (PROGRAM,)
+    node.start()
+    assert read_block(node, first_id).status == 410

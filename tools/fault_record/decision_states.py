@@ -32,7 +32,6 @@ class StateBuilder:
         self._name = name
         self._retain_count = model.record["nodes"][name]["retain_count"]
         self._state = self._backup = INITIAL_STATE
-        self._backup_entry: Entry = {}
         # The last certain state, and the states after requests with an unknown outcome.
         self._possible_states: list[State] = []
         # The cause of the current generation, until the producer set is read.
@@ -44,7 +43,7 @@ class StateBuilder:
         if kind == "decision":
             self._add_decision(entry)
         elif kind == "backup":
-            self._backup, self._backup_entry = self._state, entry
+            self._backup = self._state
         elif kind == "checkpoint":
             changes = dict(
                 checkpoint_id=entry["block_id"],
@@ -113,52 +112,11 @@ class StateBuilder:
 
     def _add_generation(self, entry: Entry) -> None:
         self._cause = cause = entry["cause"]
-        base = self._backup if "restore" in cause else INITIAL_STATE
-        if cause == "index_restore":
-            base = self._remove_contradicted_decisions(base, entry)
+        base = self._backup if cause == "restore" else INITIAL_STATE
         limits = (self._backup if cause == "restore" else self._state)["limits"]
         self._set_state(
             {**base, "checkpoint_id": self._state["checkpoint_id"], "limits": limits}, entry
         )
-        if cause == "index_restore":
-            self._add_possible_state({**self._state, "limits": self._backup["limits"]}, entry)
-
-    def _remove_contradicted_decisions(self, state: State, restore: Entry) -> State:
-        """A restored index loses the prunes and rejections that would delete a block file."""
-        model, get_height = self._model, self._model.chain.get_height
-        block_ids = [
-            block_id
-            for entry in model.entries_by_kind["files"]
-            if (entry["node"], entry["generation"], entry["cause"])
-            == (self._name, restore["generation"], restore["cause"])
-            for block_id in entry["previous_ids"]
-        ]
-        # Below a gap, it keeps those that the replaced index also had.
-        current_ids = {
-            block_id
-            for block_id in self._state["rejected_ids"]
-            if model.is_rejected(block_id, state)
-            and get_height(block_id) >= get_height(self._state["checkpoint_id"])
-        }
-        state = dict(state)
-        for block_id in block_ids:
-            state["rejected_ids"] = state["rejected_ids"] - model.chain.get_ancestors(block_id)
-            parent_id = model.blocks[block_id]["parent_id"]
-            if parent_id not in [*block_ids, state["checkpoint_id"]] and not model.was_delivered(
-                self._backup_entry, parent_id
-            ):
-                state["rejected_ids"] = frozenset(
-                    rejected_id
-                    for rejected_id in state["rejected_ids"]
-                    if get_height(rejected_id) >= get_height(parent_id)
-                    or current_ids & model.chain.get_ancestors(rejected_id)
-                )
-            state["min_prune"] = min(state["min_prune"], get_height(block_id))
-            # The node ignores a file whose header is damaged.
-            if not model.was_damaged(restore, block_id):
-                state["max_prune"] = min(state["max_prune"], get_height(block_id))
-        self._apply_retention(state)
-        return state
 
     def _apply_retention(self, state: State) -> None:
         if self._retain_count:

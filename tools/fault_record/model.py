@@ -129,7 +129,7 @@ class Model:
         )
 
     def was_inherited(self, entry: Entry, block_id: str) -> bool:
-        """A restored index can have the events of a block that was deleted before the backup."""
+        """A restored backup can have the events of a block that was deleted before the backup."""
         return any(
             restore["start"] > self.blocks[block_id]["time"]
             for restore in self.list_restores(entry)

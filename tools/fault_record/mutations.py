@@ -229,9 +229,5 @@ def create_mutations(baseline: Model) -> dict[str, Mutation]:
             lambda entry: entry.update(start=entry["start"] - 30),
         ),
         "producer set is wrong after a wipe": (None, remove_producer),
-        "revocation is lost in an index restore": (
-            select_entries("producers", status=200),
-            remove_producer,
-        ),
         "invalid request is accepted": (None, set_fields(status=201)),
     }

@@ -1,7 +1,7 @@
 """The format of record.json, and the tree of its blocks.
 
 `records` lists the entries. Each has a `kind`, a `node`, the monotonic times `start` and `end`, and
-a `generation`, which counts the replacements of the node's index. A request has `generation` or
+a `generation`, which counts the replacements of the node's event log. A request has `generation` or
 `process_index` None if that value changed meanwhile, and `status` 0 if it got no response.
 `blocks` maps IDs to blocks, the root first. `links` lists the pairs of configured peers.
 """
@@ -19,7 +19,7 @@ RESOURCE_FAULTS = {
     "memory_limit",
     "full_disk",
     "sync_error",
-    "index_sync_error",
+    "commit_sync_error",
     "write_error",
     "rename_error",
     "read_error",

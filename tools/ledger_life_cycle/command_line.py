@@ -22,19 +22,21 @@ MAX_GROWTH_BYTES_PER_BLOCK = 300
 # SQLite allocates whole pages for each of its tables and indexes.
 INDEX_SLACK_BYTES = 64 << 10
 MAX_WRITE_AHEAD_LOG_BYTES = 16 << 20
+# The margin of a compaction, and the preallocated space.
+COMMIT_LOG_SLACK_BYTES = 19 << 20
 
 
 def _count_block_files(relay: RecordedRelay) -> int | None:
     """Ignores the empty files that a node creates in advance. Returns None during a deletion."""
     try:
         paths = (relay.directory / "blocks").iterdir()
-        return sum(path.stat().st_size > 0 for path in paths if path.suffix != ".undo")
+        return sum(path.stat().st_size > 0 for path in paths if path.suffix != ".commits")
     except FileNotFoundError:
         return None
 
 
 def _measure_disk_bytes(relay: RecordedRelay, block_count: int) -> int:
-    """Waits until only block_count blocks remain. Omits the write-ahead log, which is reused."""
+    """Waits until only block_count blocks remain. Omits the two logs, which have limits."""
     wait_until(
         lambda: _count_block_files(relay) == block_count,
         f"node{relay.index} had {block_count} block files",
@@ -45,6 +47,11 @@ def _measure_disk_bytes(relay: RecordedRelay, block_count: int) -> int:
         log_bytes := sizes.pop(relay.directory / "index.sqlite-wal", 0)
     ) > MAX_WRITE_AHEAD_LOG_BYTES:
         raise CheckError(f"node{relay.index} has a write-ahead log of {log_bytes} bytes")
+    (log_path,) = relay.directory.glob("blocks/*.commits")
+    # A snapshot is smaller than the index.
+    max_log_bytes = 2 * sizes[relay.directory / "index.sqlite"] + COMMIT_LOG_SLACK_BYTES
+    if (log_bytes := sizes.pop(log_path)) > max_log_bytes:
+        raise CheckError(f"node{relay.index} has a commit log of {log_bytes} bytes")
     return sum(sizes.values())
 
 

@@ -25,14 +25,19 @@ def change_directory(cluster: Cluster, node: Node, kind: str) -> None:
             cluster.add_entry("backup", node)
         elif kind == "damage":
             damage_blocks(cluster, node)
+        elif kind in ("index_restore", "index_rebuild"):
+            replace_index(node, kind)
+        elif kind == "log_loss":
+            next(node.directory.glob("blocks/*.commits")).unlink()
+            node.run_program("recover", "--data-dir", node.directory)
         elif kind not in ("checkpoint", "kill"):
-            replace_index(cluster, node, kind)
+            replace_event_log(cluster, node, kind)
         if node.name == "n4" and kind in ("checkpoint", "wipe"):
             raise_checkpoint(cluster, node, checkpoint_id)
         keeps_files = kind not in ("wipe", "restore")
         if keeps_files:  # Without peers, the node cannot refetch a block that its start deletes.
             cluster.firewall.set_rules(node.name, [f"udp dport {node.peer_port} drop"])
-        if kind == "rebuild_read_error" and previous_ids:
+        if kind == "reset_read_error" and previous_ids:
             start_with_read_error(node, random.choice(previous_ids))
         cluster.start_node(node, kind)
         if keeps_files:
@@ -65,20 +70,25 @@ def damage_blocks(cluster: Cluster, node: Node) -> None:
             path.unlink()
 
 
-def replace_index(cluster: Cluster, node: Node, kind: str) -> None:
-    node.generation += 1
-    cluster.add_entry("generation", node, cause=kind)
+def replace_index(node: Node, kind: str) -> None:
     for path in node.directory.glob("index.sqlite*"):
         path.unlink()
-    if kind in ("wipe", "restore"):
-        shutil.rmtree(node.directory / "blocks")
-    if kind == "restore":
-        (node.directory / "producer-limits").unlink(missing_ok=True)
-        shutil.copytree(node.backup_directory, node.directory, dirs_exist_ok=True)
-    elif kind == "index_restore":
+    if kind == "index_restore":
         for path in node.backup_directory.glob("index.sqlite*"):
             shutil.copy(path, node.directory)
-    node.rejected_ids = set(node.all_rejected_ids) if "restore" in kind else set()
+
+
+def replace_event_log(cluster: Cluster, node: Node, kind: str) -> None:
+    node.generation += 1
+    cluster.add_entry("generation", node, cause=kind)
+    if kind == "restore":
+        replace_index(node, kind)
+        shutil.rmtree(node.directory / "blocks")
+        shutil.copytree(node.backup_directory, node.directory, dirs_exist_ok=True)
+    else:
+        options = [] if kind == "wipe" else ["--keep-blocks"]
+        node.run_program("wipe", "--data-dir", node.directory, *options)
+    node.rejected_ids = set(node.all_rejected_ids) if kind == "restore" else set()
 
 
 def start_with_read_error(node: Node, block_id: str) -> None:

@@ -26,11 +26,12 @@ FAULT_WEIGHTS = dict(
     restore=2,
     index_restore=1,
     index_rebuild=2,
-    rebuild_read_error=1,
+    log_loss=1,
+    reset_read_error=1,
     checkpoint=6,
     full_disk=6,
     sync_error=2,
-    index_sync_error=2,
+    commit_sync_error=2,
     write_error=1,
     rename_error=1,
     read_error=1,
@@ -45,7 +46,7 @@ NODES_BY_FAULT = {
     "damage": ["n1", "n3", "n5"],
     **dict.fromkeys(["backup", "restore", "index_restore"], ["n1", "n2", "n3"]),
     **dict.fromkeys(
-        ["wipe", "index_rebuild", "rebuild_read_error", "read_error"],
+        ["wipe", "index_rebuild", "log_loss", "reset_read_error", "read_error"],
         ["n1", "n2", "n3", "n4", "n5"],
     ),
 }

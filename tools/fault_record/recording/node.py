@@ -57,9 +57,9 @@ class Node:
         self.backup_directory = self.directory.with_suffix(".backup")
         self._key_path = self.directory.with_suffix(".key")
         self.peer_port = self._api_port = FIRST_PORT + index
-        node_id = self._run_program("init", "--data-dir", self.directory)
+        node_id = self.run_program("init", "--data-dir", self.directory)
         self.address = f"{node_id}@127.0.0.1:{self.peer_port}"
-        self.producer_key = self._run_program("keygen", "--output", self._key_path)
+        self.producer_key = self.run_program("keygen", "--output", self._key_path)
         self._signing_key = SigningKey(bytes.fromhex(self._key_path.read_text().strip()))
         self._token = (self.directory / "api.token").read_text().strip()
         self._process_lock = threading.Lock()
@@ -78,7 +78,7 @@ class Node:
         self.fault_lock = threading.Lock()
         self.decision_lock = threading.Lock()
 
-    def _run_program(self, *arguments: str | Path) -> str:
+    def run_program(self, *arguments: str | Path) -> str:
         command = [self.program, *arguments]
         return subprocess.run(command, check=True, capture_output=True, text=True).stdout.strip()
 

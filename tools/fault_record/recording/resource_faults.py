@@ -17,10 +17,10 @@ from .node import Node, poll_until
 from .publishing import create_block, publish_block
 
 TMPFS_SIZE = "1500m"
-# Each value is (system_calls, path relative to the data directory or None for every path).
+# Each value is (system_calls, path pattern relative to the data directory or None for every path).
 SYSTEM_CALL_FAULTS = dict(
     sync_error=("fsync,fdatasync", None),
-    index_sync_error=("fsync,fdatasync", "index.sqlite-wal"),
+    commit_sync_error=("fsync,fdatasync", "blocks/*.commits"),
     write_error=("pwrite64,pwritev,pwritev2", None),
     rename_error=("rename,renameat,renameat2", None),
     read_error=("pread64,preadv,preadv2", None),
@@ -42,7 +42,7 @@ def inject_errors(node: Node, kind: str, schedule: str) -> Iterator[bool]:
     system_calls, path = SYSTEM_CALL_FAULTS[kind]
     process_id = node.process.pid
     command = ["strace", "-f", "-qq", "-o", os.devnull, "-p", str(process_id)]
-    command += ["-P", str(node.directory / path)] if path else []
+    command += ["-P", str(next(node.directory.glob(path)))] if path else []
     command += ["-e", f"trace={system_calls}", "-e", f"inject={system_calls}:error=EIO{schedule}"]
     tracer = subprocess.Popen(command, stderr=subprocess.DEVNULL)
     try:

@@ -47,13 +47,9 @@ def check_head(model: Model, state: State, entry: Entry) -> None:
 def check_producer_limits(
     model: Model, state: State, entry: Entry, limits: dict[str, int], cause: str | None
 ) -> None:
-    """cause names the replacement of the index since the previous read of the producer set."""
-    if cause == "index_restore":
-        is_correct = state["limits"].keys() <= limits.keys()
-        model.check_rule("revocation is lost in an index restore", is_correct, entry, state)
-    else:
-        rule = "producer set is wrong after a wipe" if cause else "producer set is not durable"
-        model.check_rule(rule, limits == state["limits"], entry, state)
+    """cause names the replacement of the event log since the previous read of the producer set."""
+    rule = "producer set is wrong after a wipe" if cause else "producer set is not durable"
+    model.check_rule(rule, limits == state["limits"], entry, state)
 
 
 def check_status(model: Model, state: State, entry: Entry) -> None:

@@ -4,7 +4,7 @@ from ..model import Model
 from ..record import Entry
 
 DELETION_SUFFIXES = dict(
-    index_restore=" in an index restore", rebuild_read_error=" after a read error"
+    index_restore=" in an index restore", reset_read_error=" after a read error"
 )
 
 
@@ -26,8 +26,7 @@ def check_processes(model: Model) -> None:
 
 
 def check_files_after_start(model: Model, entry: Entry) -> None:
-    is_new_index = entry["cause"].startswith(("index_", "rebuild_"))
-    generation = entry["generation"] - 1 if is_new_index else entry["generation"]
+    generation = entry["generation"] - (entry["cause"] == "reset_read_error")
     states = model.list_states({**entry, "generation": generation}, entry["start"] - 1)
     checkpoint_height = max(model.chain.get_height(state["checkpoint_id"]) for state in states)
     lost_ids = [
