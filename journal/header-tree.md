@@ -72,4 +72,8 @@ remove about 170 lines.
 
 - **An excluded backlog kept a node unready** in 7 of 96 runs of `test_blocks_announced_before_the_delay_are_no_catch_up` on a busy host. The exclusion was marked from the branch's
   lowest header in memory. The likely cause is that this block was saved during the check and left the memory, so that nothing was marked. With the backlog's own header marked too, none of 112 runs failed.
-- **A peer on a full disk cannot save headers,** so its depth stays low, and a node behind it is ready after the 70 s timeout. This stays a known issue. Serving unsaved headers would fix it.
+- **A peer on a full disk cannot save headers,** so its depth stays low, and a node behind it is ready after the 70 s timeout. It then answered 404. Three changes fix that:
+  - The peer lists its unsaved headers, which covers any region behind it, for up to 2,048 headers.
+  - Beyond those it reports depth 0, and no timeout runs while all voters do. Two tests had demanded opposite answers to that input. A wrong 404 matters more than a sole voter's false claim.
+  - The timeout no longer sets the depth to 64. The node follows its best voter instead, so a line of nodes behind the peer answers 503. Nodes that are each other's voters still count up,
+    as they do in a partition; ignoring the peer there is what lets a network with one liar start.

@@ -172,12 +172,18 @@ void PeerSet::request_missing_headers(TimePoint now) {
 }
 
 void PeerSet::update_readiness(TimePoint now) {
+  const bool has_disk_failure = !chain_.describe_disk_failure().empty();
+  sync_server.set_disk_failure(has_disk_failure);
+  const bool is_tree_full =
+      has_disk_failure && chain_.tree.get_due_ids().size() >= HeaderTree::kMaxUnsavedCountPerPeer;
+  if (is_tree_full) readiness.handle_full_tree(now);
   const bool is_starting = readiness.is_starting() || !readiness.has_all_headers();
+  const bool is_commit_awaited = has_disk_failure ? is_tree_full : chain_.tree.requires_commit();
   SyncProgress progress{.are_peers_connected = !is_starting || links.are_peers_connected(now),
-                        .is_tree_settled = chain_.tree.is_settled(),
+                        .is_tree_settled = !chain_.tree.requires_lookup() && !is_commit_awaited,
                         .header_count = chain_.index.get_totals().header_log_end.entry_count,
                         .oldest_save_time = find_oldest_save_time(chain_.tracker),
-                        .has_disk_failure = !chain_.describe_disk_failure().empty(),
+                        .has_disk_failure = has_disk_failure,
                         .last_fetch_time = chain_.tracker.get_last_fetch_time(),
                         .last_transfer_time = chain_.tracker.get_last_transfer_time()};
   const bool has_delayed_blocks = chain_.tracker.get_count(BlockTracker::State::kDelayed) > 0;

@@ -44,7 +44,7 @@ void HeaderTree::add_header(const SignedHeader& header, std::optional<bool> is_r
     set_connection(node, *inherited);
   }
   if (node.requires_lookup || !list_children(header.block_id).empty()) handle_change_();
-  is_settled_ &= node.connection != Connection::kUnknown;
+  requires_lookup_ |= node.connection == Connection::kUnknown;
 }
 
 bool HeaderTree::add_source(const BlockId& block_id, LinkId link_id, TimePoint save_time) {
@@ -66,15 +66,15 @@ void HeaderTree::save_ancestors(TimePoint now, const Header& header) {
 }
 
 void HeaderTree::mark_due(TimePoint now, Node* node, const PublicKey& payer) {
-  const std::ptrdiff_t previous_count = std::ssize(due_ids_);
+  std::vector<BlockId> branch;
   for (; node != nullptr && node->stage == NodeStage::kUnsaved && is_decided(node->connection);
        node = find_mutable_node(node->header.header.parent_id)) {
     const PublicKey& key = node->header.header.producer_key;
     growth_limiter_.charge_header(now, growth_limiter_.has_header_quota(key) ? key : payer);
     node->stage = NodeStage::kDue;
-    due_ids_.push_back(node->header.block_id);
+    branch.push_back(node->header.block_id);
   }
-  std::reverse(due_ids_.begin() + previous_count, due_ids_.end());
+  for (auto id = branch.rbegin(); id != branch.rend(); ++id) due_ids_[due_count_++] = *id;
 }
 
 void HeaderTree::update_headers(TimePoint now, TimePoint save_time, StoreClient& store,
@@ -93,10 +93,10 @@ void HeaderTree::update_headers(TimePoint now, TimePoint save_time, StoreClient&
     requires_commit_ |= node->stage == NodeStage::kDue;
   }
   usages_.clear();
-  is_settled_ = !requires_commit_;
+  requires_lookup_ = false;
   for (const auto& [block_id, node] : nodes_) {
     const bool is_unknown = node.connection == Connection::kUnknown;
-    is_settled_ &= !is_unknown;
+    requires_lookup_ |= is_unknown;
     if (node.stage == NodeStage::kSaved) continue;
     const bool is_queued = is_unknown || node.stage == NodeStage::kDue;
     node.sources.visit_indexes([&](std::size_t index) {
@@ -146,7 +146,7 @@ void HeaderTree::release_nodes(TimePoint now, std::vector<Node*> nodes) {
 }
 
 void HeaderTree::start_lookups(StoreClient& store) {
-  if (is_lookup_running_ || is_settled_) return;
+  if (is_lookup_running_ || !requires_lookup_) return;
   struct Lookup {
     BlockId parent_id{};
     Connection own_connection{}, parent_connection{};
@@ -189,7 +189,7 @@ void HeaderTree::start_lookups(StoreClient& store) {
 
 std::vector<SignedHeader> HeaderTree::list_due_headers() const {
   std::vector<SignedHeader> headers;
-  for (const BlockId& block_id : due_ids_) {
+  for (const auto& [index, block_id] : due_ids_) {
     const Node* node = find_node(block_id);
     if (node != nullptr && node->stage == NodeStage::kDue) headers.push_back(node->header);
   }
@@ -203,8 +203,8 @@ void HeaderTree::handle_commit(std::span<const SignedHeader> headers) {
       continue;
     if (node->connection == Connection::kConnected) log_.append_block(get_block_reference(header));
   }
-  std::erase_if(due_ids_, [this](const BlockId& block_id) {
-    const Node* node = find_node(block_id);
+  std::erase_if(due_ids_, [this](const auto& entry) {
+    const Node* node = find_node(entry.second);
     return node == nullptr || node->stage != NodeStage::kDue;
   });
   // The store may have had a header already, or may omit one from its log.
@@ -220,7 +220,7 @@ void HeaderTree::invalidate_connections(bool is_undo) {
     if (!is_undo && node.connection == Connection::kRejected) continue;
     node.connection = Connection::kUnknown;
     node.requires_lookup = true;
-    is_settled_ = false;
+    requires_lookup_ = true;
   }
 }
 

@@ -84,6 +84,8 @@ class HeaderTree {
 
   /// Returns the headers for the next commit, parents first.
   std::vector<SignedHeader> list_due_headers() const;
+  /// Their IDs. The keys increase with each new one, and never repeat.
+  const std::map<std::uint64_t, BlockId>& get_due_ids() const { return due_ids_; }
   /// Call once the BlockIndex reflects the commit.
   void handle_commit(std::span<const SignedHeader> headers);
   /// Call after a rejection or an undo, either of which can change any Connection.
@@ -105,8 +107,8 @@ class HeaderTree {
   PeerUsage get_usage(LinkId link_id) const;
   /// Returns true if a listed header is due, so that it must not wait for the commit of a block.
   bool requires_commit() const { return requires_commit_; }
-  /// Returns true if no header waits for a lookup or a commit.
-  bool is_settled() const { return is_settled_; }
+  /// Returns true if a header waits for a lookup.
+  bool requires_lookup() const { return requires_lookup_; }
 
  private:
   Node* find_mutable_node(const BlockId& block_id);
@@ -126,14 +128,15 @@ class HeaderTree {
   std::map<BlockId, Node> nodes_;
   /// Pairs of a parent ID and a child ID.
   std::set<std::pair<BlockId, BlockId>> edges_;
-  std::vector<BlockId> due_ids_;
+  std::map<std::uint64_t, BlockId> due_ids_;
+  std::uint64_t due_count_ = 0;
   /// By link index.
   std::map<std::size_t, PeerUsage> usages_;
   HeldLog log_;
   std::uint64_t generation_ = 0;
   bool is_lookup_running_ = false;
   bool requires_commit_ = false;
-  bool is_settled_ = true;
+  bool requires_lookup_ = false;
 };
 
 }  // namespace blockrelay

@@ -85,7 +85,7 @@ void HeaderClient::send_requests(TimePoint now, const std::set<BlockReference>& 
   for (auto& [link_id, peer] : peers_) {
     const HeaderTree::PeerUsage usage = tree_.get_usage(link_id);
     if (usage.has_eviction) peer.schedule_reread(now);
-    if (peer.is_busy() || usage.queued_count >= kMaxLogCredit) continue;
+    if (peer.is_busy() || usage.queued_count >= HeaderTree::kMaxUnsavedCountPerPeer) continue;
     if (peer.is_read() && usage.has_ancestor_quota())
       request_ancestors(now, link_id, peer, missing_parents);
     if (!peer.is_busy()) request_listed_headers(now, link_id, peer);

@@ -10,8 +10,8 @@
 namespace blockrelay {
 namespace {
 
-/// For peers that are all catching up to obtain their next block, which may be large. Correct peers
-/// end that state by their own timeouts, so this one bounds only a false claim or a very slow link.
+/// For peers that are all catching up to obtain their next block, which may be large. It also
+/// bounds the effect of one false sync_depth on a whole network that starts.
 constexpr Duration kPeerCatchUpTimeout = 60s;
 /// For an unreachable peer, if all connected voters are ready.
 constexpr Duration kUnreachablePeerTimeout = 2s;
@@ -75,7 +75,7 @@ void ReadinessTracker::update_state(TimePoint now, SyncProgress progress) {
   const bool is_reading = is_reading_logs(now, &PeerProgress::held_log);
   const std::uint64_t pending_height = progress_.pending_height.value_or(UINT64_MAX);
   const bool is_awaiting_peers =
-      is_starting_ && pending_height > 0 && is_awaiting_voters(now, &PeerProgress::held_log);
+      is_starting_ && pending_height > 0 && await_voters(now, &PeerProgress::held_log);
   if (progress_.target_height == 0 && (is_reading || is_awaiting_peers)) last_wait_time_ = now;
   const Duration idle_duration = now - std::max(progress_.last_transfer_time, last_wait_time_);
   const bool is_stalled = idle_duration >= kCatchUpTimeout;
@@ -88,8 +88,9 @@ void ReadinessTracker::update_state(TimePoint now, SyncProgress progress) {
   is_behind_ &= !is_stalled && (progress_.target_height > next_height || expects_holder ||
                                 !progress_.pending_height);
 
-  const bool has_blocks = (progress_.target_height == 0 || is_stalled) && !is_reading &&
-                          !is_awaiting_peers && progress_.pending_height &&
+  const bool has_offered_blocks = (progress_.target_height == 0 || is_stalled) && !is_reading;
+  if (has_offered_blocks) held_depth_ = std::min<std::size_t>(header_depth_, 1);
+  const bool has_blocks = has_offered_blocks && !is_awaiting_peers && progress_.pending_height &&
                           (pending_height == 0 || !is_peer_lost);
   if (has_blocks && has_headers) is_starting_ = false;
   if (has_blocks && !is_behind_) held_depth_ = std::min(header_depth_, kMaxSyncDepth - 1);
@@ -104,21 +105,24 @@ bool ReadinessTracker::update_header_depth(TimePoint now) {
     return now >= start_time_ + kUnreachablePeerTimeout &&
            count_votes(&PeerProgress::held_log).incomplete_count == 0;
   }
-  std::size_t depth = kMaxHeaderDepth;
-  if (is_awaiting_voters(now, &PeerProgress::header_log)) {
-    for (const PeerProgress& peer : progress_.peers)
-      depth = std::min(depth, peer.header_log.sync_depth + 1);
+  const bool is_awaiting = await_voters(now, &PeerProgress::header_log);
+  std::size_t depth = count_votes(&PeerProgress::header_log).max_depth;
+  for (const PeerProgress& peer : progress_.peers) {
+    if (is_awaiting) depth = std::min(depth, peer.header_log.sync_depth);
   }
-  header_depth_ = std::max(header_depth_, depth);
-  return has_all_headers();
+  header_depth_ = std::clamp(depth + 1, header_depth_, kMaxHeaderDepth);
+  return has_all_headers() || !is_awaiting;
 }
 
 ReadinessTracker::Votes ReadinessTracker::count_votes(Log log) const {
   const std::size_t max_depth = log == &PeerProgress::held_log ? kMaxSyncDepth : kMaxHeaderDepth;
   Votes votes;
   for (const PeerProgress& peer : progress_.peers) {
-    if (peer.is_voter)
-      ++((peer.*log).sync_depth == max_depth ? votes.complete_count : votes.incomplete_count);
+    const std::size_t depth = (peer.*log).sync_depth;
+    if (peer.is_voter) ++(depth == max_depth ? votes.complete_count : votes.incomplete_count);
+    if (!peer.is_voter && depth < max_depth) continue;
+    votes.has_depth |= depth > 0;
+    if ((peer.*log).is_read) votes.max_depth = std::max(votes.max_depth, depth);
   }
   return votes;
 }
@@ -133,18 +137,21 @@ bool ReadinessTracker::is_reading_logs(TimePoint now, Log log) const {
   return std::ranges::any_of(progress_.peers, [&](const PeerProgress& peer) {
     const auto page_count = static_cast<std::int64_t>(
         peer.is_voter && needs_long_logs ? std::min((peer.*log).page_count, max_page_count) : 0);
-    const TimePoint time =
-        std::clamp(peer.connect_time, activity_time_, activity_time_ + kPeerCatchUpTimeout);
+    const TimePoint time = std::clamp(std::max(peer.connect_time, voter_wait_time_), activity_time_,
+                                      activity_time_ + kPeerCatchUpTimeout);
     return !(peer.*log).is_read && now < time + kCatchUpTimeout + page_count * kPageTimeout;
   });
 }
 
-bool ReadinessTracker::is_awaiting_voters(TimePoint now, Log log) const {
+bool ReadinessTracker::await_voters(TimePoint now, Log log) {
   const Votes votes = count_votes(log);
   if (votes.incomplete_count == 0 || votes.complete_count > 1) return false;
+  if (!votes.has_depth) activity_time_ = now;
   // Between two voters, the claim of either may be the false one.
   const bool is_tied = votes.complete_count == 1 && votes.incomplete_count == 1;
-  return now < activity_time_ + kCatchUpTimeout + (is_tied ? 0s : kPeerCatchUpTimeout);
+  if (now >= activity_time_ + kCatchUpTimeout + (is_tied ? 0s : kPeerCatchUpTimeout)) return false;
+  if (!is_tied) voter_wait_time_ = now;
+  return true;
 }
 
 std::string ReadinessTracker::describe_state() const {

@@ -29,7 +29,7 @@ struct SyncProgress {
   /// See LinkTable::are_peers_connected.
   bool are_peers_connected = false;
   std::vector<PeerProgress> peers;
-  /// See HeaderTree::is_settled.
+  /// The header log lists every header that the node has read.
   bool is_tree_settled = false;
   std::uint64_t header_count = 0;
   std::uint64_t tip_height = 0;
@@ -56,7 +56,8 @@ struct SyncProgress {
 ///   fetches a chain more than one height beyond its tip. While the tree has a pending header, it
 ///   also waits for a peer that is catching up or has disconnected.
 /// Only valid headers, their blocks' data, and delays by the disk extend these waits, so no claim
-/// of a peer can keep a node unready.
+/// of a peer can keep a node unready, unless every voter reports that it lacks data: those could as
+/// well disconnect. No timeout gives a node all headers; only the depth of a peer does.
 class ReadinessTracker {
  public:
   /// For an unreachable or silent peer, and for a block that no peer supplies.
@@ -70,6 +71,11 @@ class ReadinessTracker {
   /// The first peer starts the catch-up with a full timeout, however late it connects.
   void handle_link_up(TimePoint now);
   void handle_link_down(TimePoint now);
+  /// Call before each update_state while a failing disk keeps the node from reading more headers.
+  void handle_full_tree(TimePoint now) {
+    header_depth_ = 0;
+    activity_time_ = now;
+  }
   void update_state(TimePoint now, SyncProgress progress);
 
   bool has_all_headers() const { return header_depth_ == kMaxHeaderDepth; }
@@ -89,6 +95,10 @@ class ReadinessTracker {
   struct Votes {
     std::size_t complete_count = 0;
     std::size_t incomplete_count = 0;
+    /// These cover the voters and the other complete peers, and max_depth only the logs that are
+    /// read.
+    bool has_depth = false;
+    std::size_t max_depth = 0;
   };
 
   void record_progress(TimePoint now, SyncProgress progress);
@@ -99,7 +109,7 @@ class ReadinessTracker {
   /// Returns true if the log of some peer is unread, and has not timed out.
   bool is_reading_logs(TimePoint now, Log log) const;
   /// Returns true if too few voters are complete, and the others have not timed out.
-  bool is_awaiting_voters(TimePoint now, Log log) const;
+  bool await_voters(TimePoint now, Log log);
 
   std::size_t header_depth_;
   std::size_t held_depth_ = 0;
@@ -115,6 +125,8 @@ class ReadinessTracker {
   TimePoint activity_time_ = start_time_;
   /// The timeout for data does not run while the node awaits its peers or its disk.
   TimePoint last_wait_time_ = start_time_;
+  /// The timeout for a log does not run while the node awaits its voters.
+  TimePoint voter_wait_time_ = start_time_;
   TimePoint lost_peer_deadline_ = kDistantPast;
   std::uint64_t max_pending_height_ = 0;
   SyncProgress progress_;

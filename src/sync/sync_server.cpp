@@ -21,6 +21,7 @@ void SyncServer::Subscriber::start_subscription(const SubscribeHeaderLogMessage&
   subscription = message;
   is_subscription_new = is_message_due = true;
   sent_tip = {};
+  next_due_index = 0;
   credit = kMaxLogCredit;
 }
 
@@ -81,13 +82,19 @@ bool SyncServer::is_tip_due(const Subscriber& subscriber) const {
          (index_.get_tip() != index_.get_root() || subscriber.sent_tip != BlockReference());
 }
 
+bool SyncServer::has_unsaved_entries(const Subscriber& subscriber) const {
+  return subscriber.is_header_log && has_disk_failure_ &&
+         tree_.get_due_ids().lower_bound(subscriber.next_due_index) != tree_.get_due_ids().end();
+}
+
 bool SyncServer::has_entries(TimePoint now, const Subscriber& subscriber) const {
   if (!subscriber.subscription || subscriber.is_reading) return false;
   if (subscriber.is_subscription_new) {
     return subscriber.subscription_bucket.get_debt(now) <=
            kSubscriptionBurstCount * kSubscriptionInterval;
   }
-  const bool is_at_end = subscriber.subscription->cursor == get_log(subscriber).get_end();
+  const bool is_at_end = subscriber.subscription->cursor == get_log(subscriber).get_end() &&
+                         !has_unsaved_entries(subscriber);
   return subscriber.is_message_due || (is_at_end ? is_tip_due(subscriber) : subscriber.credit > 0);
 }
 
@@ -136,10 +143,17 @@ void SyncServer::read_entries(TimePoint now, LinkId link_id, Subscriber& subscri
 void SyncServer::send_entries(LinkId link_id, Subscriber& subscriber, LogPage page) {
   subscriber.subscription->cursor = page.cursor;
   subscriber.is_message_due = false;
+  const bool is_at_end = page.cursor == get_log(subscriber).get_end();
+  while (is_at_end && page.entries.size() < subscriber.credit && has_unsaved_entries(subscriber)) {
+    const auto& [index, block_id] = *tree_.get_due_ids().lower_bound(subscriber.next_due_index);
+    subscriber.next_due_index = index + 1;
+    if (tree_.get_connection(block_id) == Connection::kConnected)
+      page.entries.push_back(get_block_reference(tree_.find_node(block_id)->header));
+  }
   subscriber.credit -= page.entries.size();
   LogEntriesMessage message{.subscription_id = subscriber.subscription->subscription_id,
                             .cursor = page.cursor,
-                            .is_log_end = page.cursor == get_log(subscriber).get_end(),
+                            .is_log_end = is_at_end && !has_unsaved_entries(subscriber),
                             .entries = std::move(page.entries),
                             .sync_depth = subscriber.is_header_log ? header_depth_ : held_depth_};
   if (is_tip_due(subscriber)) message.tip = subscriber.sent_tip = index_.get_tip();

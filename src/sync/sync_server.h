@@ -12,6 +12,8 @@ namespace blockrelay {
 /// - Nothing is sent into a full queue, so a peer that does not read costs bounded memory.
 /// - Reads of the store are charged to the peer's network group, and the answers to repeated
 ///   subscriptions are spaced, so a peer that does read gets bounded bandwidth.
+/// - While the disk fails, the header log continues with the headers that await their commit.
+///   Rationale: the peers behind this node would otherwise deny those blocks.
 /// Handlers throw InputError if the peer violates the protocol.
 class SyncServer {
  public:
@@ -26,6 +28,7 @@ class SyncServer {
   bool handle_message(TimePoint now, LinkId link_id, const SyncMessage& message);
   /// Tells the subscribers of each log if its sync_depth has changed.
   void set_depths(TimePoint now, std::size_t held_depth, std::size_t header_depth);
+  void set_disk_failure(bool has_disk_failure) { has_disk_failure_ = has_disk_failure; }
   /// Sends the new entries of the logs, a new tip, and the replies that a limit has delayed.
   void send_pending_replies(TimePoint now);
 
@@ -39,6 +42,8 @@ class SyncServer {
     /// A new subscription or sync_depth causes a message even if it has no entries.
     bool is_message_due = false;
     BlockReference sent_tip;
+    /// The lowest key of HeaderTree::get_due_ids that has not been sent.
+    std::uint64_t next_due_index = 0;
     std::size_t credit = 0;
     bool is_reading = false;
 
@@ -63,6 +68,7 @@ class SyncServer {
 
   const HeldLog& get_log(const Subscriber& subscriber) const;
   bool is_tip_due(const Subscriber& subscriber) const;
+  bool has_unsaved_entries(const Subscriber& subscriber) const;
   bool has_entries(TimePoint now, const Subscriber& subscriber) const;
   void send_replies(TimePoint now, LinkId link_id, Peer& peer);
   void read_entries(TimePoint now, LinkId link_id, Subscriber& subscriber);
@@ -77,6 +83,7 @@ class SyncServer {
   std::map<LinkId, Peer> peers_;
   std::size_t held_depth_ = 0;
   std::size_t header_depth_ = 0;
+  bool has_disk_failure_ = false;
 };
 
 }  // namespace blockrelay

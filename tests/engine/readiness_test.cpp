@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include "index/header_tree.h"
 #include "tests/engine/test_network.h"
 
 namespace blockrelay {
@@ -309,12 +310,48 @@ TEST_P(ReadinessTest, FalseReadinessOfTheOnlyVoterEndsNoStart) {
   EXPECT_TRUE(run_until_delivered(node, chain.back()));
 }
 
-// A correct peer reports the same depth while a full disk keeps it from saving headers.
 TEST_P(ReadinessTest, OnlyVoterThatKeepsCatchingUpEndsNoStart) {
   TestNode& node = start_new_node({&start_lying_peer(0)});
-  EXPECT_FALSE(run_until_ready(node, 65s));
-  const bool is_ready_early = run_until_ready(node, 1min);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_ready_early), "is_ready_early");
+  EXPECT_FALSE(run_until_ready(node, 125s));
+  EXPECT_FALSE(get_status(node).has_all_headers);
+}
+
+TEST_P(ReadinessTest, HeadersCrossAFullDisk) {
+  const auto chain = make_chain(3);
+  publish_blocks(producer, chain);
+  for (const bool is_running : {false, true}) {
+    TestNode& full_peer = is_running ? start_new_node() : create_node({&producer});
+    full_peer.store.failure = MemoryStore::Failure::kAppend;
+    if (!is_running) start_node(full_peer);
+    full_peer.engine->add_peer(get_time(), {producer.get_node_id(), "127.0.0.1", 1});
+    advance_time(2s);
+    const auto nodes = create_line(2);
+    configure_peer(*nodes.front(), full_peer);
+    for (TestNode* node : nodes) start_node(*node);
+    ASSERT_TRUE(run_until([&] { return get_status(*nodes.back()).has_all_headers; }, 3s));
+    EXPECT_TRUE(nodes.back()->store.find_header(chain.back()->block_id));
+    EXPECT_FALSE(run_until_ready(*nodes.front(), 65s));
+    full_peer.store.failure = MemoryStore::Failure::kNone;
+    expect_readiness(nodes, 3, 3s);
+  }
+}
+
+TEST_P(ReadinessTest, FullDiskWithTooManyHeadersCausesNoDenial) {
+  const auto chain = make_chain(HeaderTree::kMaxUnsavedCountPerPeer + kMaxLogCredit, {}, 0);
+  std::vector<SignedHeader> headers;
+  for (const BlockPtr& block : chain) headers.push_back(*block);
+  TestNode& full_peer = start_new_node();
+  full_peer.store.failure = MemoryStore::Failure::kAppend;
+  full_peer.engine->add_peer(get_time(),
+                             {start_header_peer(headers).get_node_id(), "127.0.0.1", 1});
+  advance_time(3s);
+  TestNode& node = start_new_node({&full_peer});
+  TestNode& distant_node = start_new_node({&node});
+  EXPECT_FALSE(run_until_ready(node, 90s));
+  EXPECT_FALSE(get_status(distant_node).has_all_headers);
+  full_peer.store.failure = MemoryStore::Failure::kNone;
+  ASSERT_TRUE(run_until([&] { return get_status(distant_node).has_all_headers; }));
+  EXPECT_TRUE(distant_node.store.find_header(chain.back()->block_id));
 }
 
 TEST_P(ReadinessTest, OutdatedInboundPeerEndsNoRestartBehindWipedPeers) {

@@ -91,11 +91,12 @@ TEST_F(SyncLimitsTest, FalseSyncDepthOfTheOnlyPeerDelaysAStartByAtMost80Seconds)
   stop_node(node);
   faulty_peer.script = [&](LinkId link_id, const SyncMessage&) {
     faulty_peer.send_sync_message(
-        link_id, LogEntriesMessage{.subscription_id = 1, .is_log_end = true, .sync_depth = 0});
+        link_id, LogEntriesMessage{.subscription_id = 1, .is_log_end = true, .sync_depth = 1});
   };
   TestNode& new_node = start_new_node({&faulty_peer});
   EXPECT_FALSE(run_until_ready(new_node, 65s));
   EXPECT_TRUE(run_until_ready(new_node, 16s));
+  EXPECT_FALSE(get_status(new_node).has_all_headers);
 }
 
 TEST_F(SyncLimitsTest, LogIsReadAgainAlthoughEntriesAreStillBeingSkipped) {
