@@ -125,6 +125,7 @@ void TransportLink::handle_ack(TimePoint now, TimePoint arrival_time, const Ackn
   // The late acknowledgement of a keepalive from before an outage does not end the outage, whose
   // losses would then count as congestion.
   if (!is_responsive() && loss_detector_.get_in_flight_bytes() == report.in_flight_bytes) return;
+  if (!is_responsive()) outage_end_time_ = now;
   timeout_count_ = 0;
   if (loss_detector_.get_in_flight_bytes() == 0) {
     ack_timeout_deadline_ = tail_ping_deadline_ = kNoDeadline;
@@ -158,7 +159,12 @@ void TransportLink::start_report(AckReport& report) const {
   report.is_outage = !is_responsive();
 }
 
-void TransportLink::apply_outcomes(TimePoint now, const AckReport& report) {
+void TransportLink::apply_outcomes(TimePoint now, AckReport& report) {
+  // A paused peer ends the outage with the packets in its socket, before the later ones are lost.
+  report.is_outage |= std::ranges::any_of(report.packets, [this](const auto& entry) {
+    const auto& [packet, outcome] = entry;
+    return outcome.is_lost && packet.send_time < outage_end_time_;
+  });
   for (const auto& [packet, outcome] : report.packets) {
     validate_mtu(now, packet, outcome.is_lost);
     if (packet.kind == PacketKind::kTrain) continue;  // It may overflow a queue by design.

@@ -92,7 +92,7 @@ class TransportLink {
   void handle_ack(TimePoint now, TimePoint arrival_time, const Acknowledgement& ack,
                   AckReport& report);
   void start_report(AckReport& report) const;
-  void apply_outcomes(TimePoint now, const AckReport& report);
+  void apply_outcomes(TimePoint now, AckReport& report);
   void request_keepalive(TimePoint now);
   void update_rtt_statistics();
   Duration get_ack_timeout() const;
@@ -109,6 +109,7 @@ class TransportLink {
   std::optional<double> unsent_downlink_rate_;
   std::optional<double> grant_;
   unsigned timeout_count_ = 0;
+  TimePoint outage_end_time_ = kDistantPast;
   std::uint64_t keepalive_count_ = 0;
   TimePoint ack_timeout_deadline_ = kNoDeadline;
   TimePoint tail_ping_deadline_ = kNoDeadline;

@@ -27,6 +27,21 @@ TEST(CatchUp, RestartedNodeDownloadsAtTheRateOfItsLinks) {
   EXPECT_NEAR(fault.at("catch_up_rate_percent").get<double>(), 85, 15);
 }
 
+TEST(CatchUp, LossesDuringAPauseDoNotLimitThePeersRates) {
+  // At full scale, the paused node's socket overflows.
+  const Scenario scenario{
+      .network = {.node_count = 5, .peer_count = {4, 4}},
+      .workload = {.block_count = 3,
+                   .block_interval_s = 0.36,
+                   .producer_count = 1,
+                   .producer_selection = ProducerSelection::kMedianUplink,
+                   .open_loop = true},
+      .faults = {{.kind = FaultKind::kPause, .duration_s = 3, .node_count = 1}}};
+  const RunResult result = simulate_scenario(scenario, {}, {.fidelity = Fidelity::kModelled});
+  const nlohmann::json fault = nlohmann::json::parse(result.report_json).at("faults").at(0);
+  EXPECT_LT(fault.at("recovery_ms").get<double>(), 1'000);
+}
+
 TEST(CatchUp, ReportHasNoRateForADownloadThatBeganBeforeTheFault) {
   const Scenario scenario{
       .network = {.node_count = 8, .scale = 16},
