@@ -49,8 +49,13 @@ Each change of the tree is a header in `append_events`, or a rejection or its un
 
 A header from a log has its signature checked once for each log, which probably explains the CPU time. The start took 17 s until its check got a page cache of 128 MiB.
 
-The code shrank less than planned, because `SyncClient` still reads the held logs with its own windows and refills. Querying the tree's pending headers instead would
-remove about 170 lines.
+### One client for both logs
+
+`SyncClient` and `HeaderClient` each had subscriptions, credit, lookups, requests and cursors. `LogClient` now has them once. The held log's reader also returned
+to a producer's skipped entries with two subscriptions, and ordered the cursors for that. It now takes them from the tree, by producer and height.
+
+Driving every download from the pending headers was designed and rejected. A header does not say who holds its block, so each link would ask for every pending header at each
+connection, also for those that nobody holds. A wiped region would need a second position per link and producer, and unsaved headers a third source. It was no shorter.
 
 ## Wrong guesses
 

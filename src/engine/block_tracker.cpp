@@ -295,11 +295,6 @@ std::vector<const BlockAssembly*> BlockTracker::list_assemblies() const {
   return assemblies;
 }
 
-std::optional<PublicKey> BlockTracker::find_producer(const BlockId& block_id) const {
-  const Record* record = find_record(block_id);
-  return record == nullptr ? std::nullopt : std::optional(record->get_header().producer_key);
-}
-
 BlockProgress BlockTracker::get_progress(const BlockId& block_id) const {
   const Record* record = find_record(block_id);
   if (record == nullptr) {

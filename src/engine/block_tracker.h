@@ -193,7 +193,6 @@ class BlockTracker
   bool is_discarded(const SignedHeader& header) const;
   const std::map<BlockReference, Record>& get_records() const { return records_; }
   std::size_t get_count(State state) const { return counts_[static_cast<std::size_t>(state)]; }
-  std::optional<PublicKey> find_producer(const BlockId& block_id) const;
   BlockProgress get_progress(const BlockId& block_id) const;
   /// Returns the greatest height that the node expects to fetch, or 0. Ignores delayed and
   /// unconnected blocks, and the holders of stalled ones except on a branch that is arriving.

@@ -59,7 +59,7 @@ void BlockTransfer::add_link(TimePoint now, LinkId link_id, const LinkTable::Lin
   fetcher.add_peer(now, link_id, link.network_group);
   peers_.add_link(now, link_id, link);
   if (const auto block = publisher.poll_latest_block(now))
-    peers_.sync_client.query_block(*block, LinkSet().set(link_id));
+    peers_.holder_client.query_block(*block, LinkSet().set(link_id));
 }
 
 void BlockTransfer::remove_link(TimePoint now, LinkId link_id) {
@@ -104,7 +104,7 @@ void BlockTransfer::run_actions(TimePoint now) {
   // The tracker comes first, so every other action sees one assembly per assembling record.
   while (run_next_action(now, tracker_) || run_next_action(now, peers_.header_checker) ||
          run_next_action(now, chain_.writer) || run_next_action(now, chain_.decisions) ||
-         run_next_action(now, *propagation) || run_next_action(now, peers_.sync_client) ||
+         run_next_action(now, *propagation) || run_next_action(now, peers_.holder_client) ||
          run_next_action(now, fetcher) || run_next_action(now, chain_.reader) ||
          run_next_action(now, peers_.header_client) || run_next_action(now, draft_sender) ||
          run_next_action(now, segment_sender_) || run_next_action(now, draft_receiver_)) {
@@ -160,15 +160,6 @@ void BlockTransfer::execute_action(TimePoint now, const Fetcher::RelayedHeader& 
   execute_action(now, HeaderOffer{action.link_id, action.header, HeaderSource::kFetchRelay});
 }
 
-void BlockTransfer::execute_action(TimePoint now, const ReceivedHeader& action) {
-  // A block that is refused for its height can still connect its descendants.
-  const std::uint64_t height = action.header.header.height;
-  if (!peers_.header_client.find_progress(action.link_id) &&
-      (index_.is_height_obsolete(height) || height <= index_.get_finalized_height()))
-    execute_action(now, HeaderOffer{action.link_id, action.header, HeaderSource::kHeaderLog});
-  execute_action(now, HeaderOffer{action.link_id, action.header, HeaderSource::kHeldLog});
-}
-
 void BlockTransfer::execute_action(TimePoint now, const HeaderOffer& offer) {
   if (!links_.is_active(offer.link_id)) return;
   auto [outcome, refusal_reason, has_rejected_parent] = tracker_.admit_header(now, offer);
@@ -194,9 +185,9 @@ void BlockTransfer::execute_action(TimePoint now, const HeaderOffer& offer) {
   if (offer.source == HeaderSource::kPropagation) {
     answer_announcement(now, offer, outcome);
   } else if (offer.source == HeaderSource::kHeldLog) {
-    peers_.sync_client.handle_header_verdict(offer.link_id, offer.header.block_id);
+    peers_.holder_client.handle_header_verdict(now, offer.link_id, offer.header.block_id);
   } else if (offer.source == HeaderSource::kHeaderLog) {
-    peers_.header_client.handle_header_verdict(offer.link_id);
+    peers_.header_client.handle_header_verdict(offer.link_id, offer.header.block_id);
   }
   if (offer.source >= HeaderSource::kHeldLog || has_rejected_parent) context_.request_update();
 }
@@ -219,15 +210,7 @@ void BlockTransfer::answer_announcement(TimePoint now, const HeaderOffer& offer,
   }
 }
 
-void BlockTransfer::execute_action(TimePoint now, const FoundHolder& action) {
-  if (!peers_.header_client.find_progress(action.link_id))  // The peer has no header log.
-    chain_.tree.add_source(action.block_id, action.link_id, now + HeaderTree::kStreamSaveDelay);
-  tracker_.add_holder(now, action.block_id, action.link_id);
-}
-
-void BlockTransfer::execute_action(TimePoint, const LostHolder& action) {
-  tracker_.remove_holder(action.block_id, action.link_id);
-  if (!action.is_absent) return;
+void BlockTransfer::execute_action(TimePoint, const AbsentBlock& action) {
   publisher.handle_absent_block(action.block_id, [this](TimePoint time, const BlockPtr& block) {
     if (!block || !tracker_.add_held_block(*block)) return;
     propagation->publish_block(time, block, *publisher.find_stream_key(block->header.stream_key));
@@ -358,7 +341,7 @@ void BlockTransfer::execute_action(TimePoint, const ReleaseBlock& action) {
 
 void BlockTransfer::execute_action(TimePoint, const ReportStall& action) {
   ++reporter_.get_counters().released_block_count;
-  peers_.sync_client.query_block(action.block, action.holders);  // They may have pruned it.
+  peers_.holder_client.query_block(action.block, action.holders);  // They may have pruned it.
 }
 
 // The block is saved.
@@ -426,7 +409,7 @@ void BlockTransfer::execute_action(TimePoint now, const FailedSave& action) {
 }
 
 void BlockTransfer::execute_action(TimePoint, const ResolveBlock& action) {
-  peers_.sync_client.resolve_block(action.block_id);
+  peers_.holder_client.resolve_block(action.block_id);
   draft_receiver_.resolve_block(action.block_id);
   if (allocation_failure && allocation_failure->first.block_id == action.block_id) {
     allocation_failure.reset();

@@ -112,9 +112,7 @@ class BlockTransfer {
   void execute_action(TimePoint now, const Fetcher::RelayedHeader& action);
   void execute_action(TimePoint now, const Fetcher::BanPeer& action);
   void execute_action(TimePoint now, const Fetcher::CreditPeer& action);
-  void execute_action(TimePoint now, const ReceivedHeader& action);
-  void execute_action(TimePoint now, const FoundHolder& action);
-  void execute_action(TimePoint now, const LostHolder& action);
+  void execute_action(TimePoint now, const AbsentBlock& action);
   void execute_action(TimePoint now, const FinishedLookup& action);
   void execute_action(TimePoint now, const CommittedEvents& action);
   void execute_action(TimePoint now, const FinishedSave& action);

@@ -51,7 +51,7 @@ std::vector<OperatorWarning> NodeEngine::list_warnings(TimePoint now) const {
     warnings.push_back(
         {WarningKind::kStorageBudget,
          describe_refusal(delayed->second.summary.header, RefusalReason::kStorageBudget)});
-  } else if (peers_.sync_client.has_skipped_delayed_blocks()) {
+  } else if (peers_.holder_client.has_skipped_delayed_blocks()) {
     warnings.push_back(
         {WarningKind::kStorageBudget,
          describe_refusal(transfer_.last_delayed_header, RefusalReason::kStorageBudget)});
@@ -143,7 +143,7 @@ EngineStatus NodeEngine::get_status(TimePoint now) const {
 void NodeEngine::check_invariants() const {
   chain_.index.check_invariants();
   chain_.tracker.check_invariants();
-  peers_.sync_client.check_invariants();
+  peers_.holder_client.check_invariants();
 }
 
 }  // namespace blockrelay

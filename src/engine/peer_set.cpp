@@ -29,10 +29,8 @@ PeerSet::PeerSet(TimePoint now, const EngineConfig& config, EngineContext& conte
       work_queue(chain.store),
       header_checker(chain.index, work_queue),
       sync_server(chain.index, chain.tree, work_queue, context.transport),
-      sync_client(chain.index, std::bind_front(&BlockTracker::get_progress, &chain.tracker),
-                  std::bind_front(&BlockTracker::find_producer, &chain.tracker), work_queue,
-                  context.transport,
-                  CursorTable(chain.compute_policy_digest(), get_record(state, kCursorsRecord))),
+      holder_client(chain, work_queue, context.transport,
+                    CursorTable(chain.compute_policy_digest(), get_record(state, kCursorsRecord))),
       header_client(
           chain.index, chain.tree, work_queue, context.transport,
           CursorTable(chain.compute_policy_digest(), get_record(state, kHeaderCursorsRecord))),
@@ -54,7 +52,7 @@ PeerSet::PeerSet(TimePoint now, const EngineConfig& config, EngineContext& conte
 void PeerSet::add_link(TimePoint now, LinkId link_id, const LinkTable::Link& link) {
   work_queue.add_peer(link_id, link.network_group);
   sync_server.add_peer(link_id);
-  sync_client.add_peer(link_id, link.peer.node_id);
+  holder_client.add_peer(link_id, link.peer);
   if (link.peer.wire_version >= kMinHeaderLogWireVersion)
     header_client.add_peer(link_id, link.peer.node_id);
   readiness.handle_link_up(now);
@@ -67,33 +65,35 @@ void PeerSet::remove_link(TimePoint now, LinkId link_id) {
   sync_server.remove_peer(link_id);
   readiness.handle_link_down(now);
   header_client.remove_peer(link_id);
-  sync_client.remove_peer(link_id);
+  holder_client.remove_peer(link_id);
   chain_.tree.remove_peer(link_id);
   chain_.tracker.remove_peer(link_id);
 }
 
 void PeerSet::handle_decision(TimePoint now) {
   const Hash policy_digest = chain_.compute_policy_digest();
-  sync_client.set_policy_digest(policy_digest);
+  holder_client.set_policy_digest(policy_digest);
   header_client.set_policy_digest(policy_digest);
   sync_server.send_pending_replies(now);
 }
 
 void PeerSet::handle_producer_change(const std::optional<ProducerChange>& change) {
   if (unknown_producers.apply_change(change)) return;
-  sync_client.relabel_cursors(chain_.compute_policy_digest());
+  holder_client.relabel_cursors(chain_.compute_policy_digest());
   header_client.relabel_cursors(chain_.compute_policy_digest());
 }
 
 void PeerSet::run_update(TimePoint now) {
-  request_missing_headers(now);
+  const std::set<BlockReference> missing_parents = target_finder.list_missing_parents();
+  header_client.send_requests(now, missing_parents);
+  holder_client.send_requests(now, target_finder.list_untracked_gaps(), missing_parents);
   update_readiness(now);
 }
 
 void PeerSet::retry_requests(TimePoint now) {
   header_checker.retry_failed_checks(now);
   sync_server.send_pending_replies(now);
-  sync_client.run_maintenance(now);
+  holder_client.run_maintenance(now);
 }
 
 void PeerSet::check_peers(TimePoint now) {
@@ -101,7 +101,7 @@ void PeerSet::check_peers(TimePoint now) {
   if (readiness.is_catching_up()) {
     chain_monitor.handle_catch_up();
   } else {
-    chain_monitor.update_state(now, sync_client.get_peer_tips(),
+    chain_monitor.update_state(now, holder_client.get_peer_tips(),
                                [this] { return links.get_chosen_links(); });
   }
   if (auto book = manager->poll_address_book(now))
@@ -113,7 +113,7 @@ void PeerSet::check_peers(TimePoint now) {
                           is_idle ? kCursorSaveInterval : kBusyCursorSaveInterval)) {
     return;
   }
-  if (auto cursors = sync_client.poll_cursor_record())
+  if (auto cursors = holder_client.poll_cursor_record())
     chain_.save_record(kCursorsRecord, std::move(*cursors));
   if (auto cursors = header_client.poll_cursor_record())
     chain_.save_record(kHeaderCursorsRecord, std::move(*cursors));
@@ -128,18 +128,15 @@ void PeerSet::handle_sync_message(TimePoint now, LinkId link_id, ByteSpan bytes)
   const SyncMessage message =
       parse_sync_message(bytes, links.get_links().at(link_id).peer.wire_version);
   if (sync_server.handle_message(now, link_id, message)) return;
-  const auto route_message = [&](const auto& fields) {
-    if constexpr (requires(HeaderClient & client) {
-                    client.handle_message(now, link_id, fields);
-                  }) {
-      header_client.handle_message(now, link_id, fields);
-    } else if constexpr (requires(SyncClient & client) {
-                           client.handle_message(now, link_id, fields);
-                         }) {
-      sync_client.handle_message(now, link_id, fields);
-    }
-  };
-  std::visit(route_message, message);
+  if (const auto* entries = std::get_if<LogEntriesMessage>(&message)) {
+    holder_client.handle_entries(now, link_id, *entries);
+  } else if (const auto* header_entries = std::get_if<HeaderLogEntriesMessage>(&message)) {
+    header_client.handle_entries(now, link_id, *header_entries);
+  } else if (const auto* headers = std::get_if<HeadersMessage>(&message)) {
+    holder_client.handle_headers(now, link_id, *headers);
+  } else {
+    header_client.handle_headers(now, link_id, std::get<TreeHeadersMessage>(message));
+  }
   // An update visits every record, so a peer beyond its budget waits for the next one.
   if (work_queue.charge_cost(now, link_id, kSignatureCheckCost)) context_.request_update();
 }
@@ -153,22 +150,6 @@ void PeerSet::ban_peer(TimePoint now, LinkId link_id, std::string_view reason) {
 
 void PeerSet::credit_peer(TimePoint now, LinkId link_id) {
   if (links.is_active(link_id)) manager->record_delivery(now, link_id);
-}
-
-void PeerSet::request_missing_headers(TimePoint now) {
-  const std::set<BlockReference> missing_parents = target_finder.list_missing_parents();
-  header_client.send_requests(now, missing_parents);
-  const std::set<BlockReference> gaps = target_finder.list_untracked_gaps();
-  for (const auto& [link_id, link] : links.get_links()) {
-    if (!links.is_active(link_id)) continue;
-    std::set<BlockReference> blocks = gaps;
-    // A peer without a header log supplies an ancestor only as its holder.
-    if (link.peer.wire_version < kMinHeaderLogWireVersion && sync_client.is_at_log_end(link_id) &&
-        chain_.tree.get_usage(link_id).has_ancestor_quota()) {
-      blocks.insert(missing_parents.begin(), missing_parents.end());
-    }
-    sync_client.query_missing_blocks(now, link_id, blocks);
-  }
 }
 
 void PeerSet::update_readiness(TimePoint now) {
@@ -188,7 +169,7 @@ void PeerSet::update_readiness(TimePoint now) {
                         .last_transfer_time = chain_.tracker.get_last_transfer_time()};
   const bool has_delayed_blocks = chain_.tracker.get_count(BlockTracker::State::kDelayed) > 0;
   target_finder.update_target(
-      now, sync_client,
+      now, holder_client,
       has_delayed_blocks ? links.get_chosen_links() & links.get_active_links() : LinkSet(),
       readiness.is_catching_up(), progress);
   if (is_starting || readiness.is_catching_up() ||
@@ -196,7 +177,7 @@ void PeerSet::update_readiness(TimePoint now) {
     const LinkSet voter_links = get_voter_links();
     for (const auto& [link_id, link] : links.get_links()) {
       if (!links.is_active(link_id)) continue;
-      const LogProgress held_log = sync_client.get_log_progress(link_id);
+      const LogProgress held_log = holder_client.find_progress(link_id).value();
       // Without a header log, the held log supplies the headers.
       LogProgress header_log = held_log;
       if (held_log.sync_depth == kMaxSyncDepth) header_log.sync_depth = kMaxHeaderDepth;
@@ -219,13 +200,16 @@ void PeerSet::update_readiness(TimePoint now) {
 }
 
 bool PeerSet::has_initial_chain() const {
+  const auto is_synchronised = [this](const auto& entry) {
+    return links.is_active(entry.first) && holder_client.is_synchronised(entry.first);
+  };
   if (!readiness.is_catching_up() && chain_.tracker.get_max_missing_height() == 0 &&
-      sync_client.is_any_synchronised()) {
+      std::ranges::any_of(links.get_links(), is_synchronised)) {
     return true;
   }
   // A flood can keep blocks missing for ever, but cannot raise the heights reported before it.
   const std::optional<std::uint64_t> height =
-      sync_client.find_initial_tip_height(get_voter_links());
+      holder_client.find_initial_tip_height(get_voter_links());
   return height && chain_.index.get_tip().height >= *height;
 }
 
@@ -238,7 +222,7 @@ std::vector<std::uint64_t> PeerSet::list_voter_heights() const {
   std::vector<std::uint64_t> heights;
   const LinkSet voter_links = get_voter_links();
   for (const auto& [link_id, link] : links.get_links()) {
-    if (voter_links[link_id]) heights.push_back(sync_client.get_tip_height(link_id));
+    if (voter_links[link_id]) heights.push_back(holder_client.get_tip_height(link_id));
   }
   return heights;
 }
@@ -249,7 +233,7 @@ std::vector<PeerStatus> PeerSet::get_connected_peers() const {
     if (!links.is_active(link_id)) continue;
     peers.push_back({link.peer, link_id, link.connect_time,
                      context_.transport.get_link_statistics(link_id),
-                     sync_client.is_synchronised(link_id)});
+                     holder_client.is_synchronised(link_id)});
   }
   return peers;
 }

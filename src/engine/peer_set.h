@@ -50,7 +50,7 @@ class PeerSet {
   PeerWorkQueue work_queue;
   HeaderChecker header_checker;
   SyncServer sync_server;
-  SyncClient sync_client;
+  HolderClient holder_client;
   HeaderClient header_client;
   UnknownProducers unknown_producers;
   ReadinessTracker readiness;
@@ -60,7 +60,6 @@ class PeerSet {
  private:
   /// Returns the links of the configured and outbound peers, or all active links if there is none.
   LinkSet get_voter_links() const;
-  void request_missing_headers(TimePoint now);
   void update_readiness(TimePoint now);
   /// Returns true if the node has the chain that its peers had when they connected.
   bool has_initial_chain() const;

@@ -9,7 +9,7 @@ constexpr std::size_t kUnthrottledRowCount = 256;
 
 }  // namespace
 
-void TargetFinder::update_target(TimePoint now, const SyncClient& sync_client,
+void TargetFinder::update_target(TimePoint now, const HolderClient& holder_client,
                                  const LinkSet& chosen_links, bool is_catching_up,
                                  SyncProgress& progress) {
   const IndexTotals& totals = index_.get_totals();
@@ -20,7 +20,7 @@ void TargetFinder::update_target(TimePoint now, const SyncClient& sync_client,
     rise_time_ = now;
   }
   // When blocks overlap, a current node always lacks some that the producer holds.
-  if (height > 0 && tracker_.is_following_streams() && !sync_client.has_initial_entries() &&
+  if (height > 0 && tracker_.is_following_streams() && !holder_client.has_initial_entries() &&
       !progress.has_disk_failure) {
     height = 0;
   }
@@ -32,7 +32,7 @@ void TargetFinder::update_target(TimePoint now, const SyncClient& sync_client,
         height = std::max(height, gap.max_height);
     }
   }
-  const std::optional<BlockReference> backlog = find_backlog(now, sync_client, chosen_links);
+  const std::optional<BlockReference> backlog = find_backlog(now, holder_client, chosen_links);
   progress.is_target_delayed = backlog.has_value();
   progress.target_height = std::max(height, backlog ? backlog->height : 0);
 
@@ -52,7 +52,7 @@ void TargetFinder::update_target(TimePoint now, const SyncClient& sync_client,
 }
 
 std::optional<BlockReference> TargetFinder::find_backlog(TimePoint now,
-                                                         const SyncClient& sync_client,
+                                                         const HolderClient& holder_client,
                                                          const LinkSet& chosen_links) const {
   if (tracker_.get_count(BlockTracker::State::kDelayed) == 0) return std::nullopt;
   constexpr Duration kTimeout = ReadinessTracker::kCatchUpTimeout;
@@ -66,7 +66,7 @@ std::optional<BlockReference> TargetFinder::find_backlog(TimePoint now,
     }
     LinkSet holders;
     for (const LinkId link_id : record.holders)
-      holders.set(link_id, sync_client.get_tip_height(link_id) >= block.height);
+      holders.set(link_id, holder_client.get_tip_height(link_id) >= block.height);
     const bool is_followed = holders.any() && now - rise_time_ < kTimeout &&
                              growth_limiter_.get_delay(record.get_header().producer_key) < kTimeout;
     if (is_followed || 2 * (holders & chosen_links).count() > chosen_links.count()) return block;

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "engine/block_tracker.h"
+#include "engine/holder_client.h"
 #include "index/tree_summary.h"
-#include "sync/sync_client.h"
 
 namespace blockrelay {
 
@@ -24,7 +24,7 @@ class TargetFinder {
 
   /// Sets the heights of progress, and is_target_delayed. chosen_links are the active links of the
   /// configured and outbound peers.
-  void update_target(TimePoint now, const SyncClient& sync_client, const LinkSet& chosen_links,
+  void update_target(TimePoint now, const HolderClient& holder_client, const LinkSet& chosen_links,
                      bool is_catching_up, SyncProgress& progress);
   /// Returns the missing ancestors of each producer's waiting blocks.
   std::multimap<PublicKey, BlockId> list_gaps() const;
@@ -38,7 +38,7 @@ class TargetFinder {
   /// peers have delivered that height, or the tip is following the block at the disk rate.
   /// Rationale: the ledger cannot reject a block that is not held, so the headers of other peers
   /// must not keep a current node unready.
-  std::optional<BlockReference> find_backlog(TimePoint now, const SyncClient& sync_client,
+  std::optional<BlockReference> find_backlog(TimePoint now, const HolderClient& holder_client,
                                              const LinkSet& chosen_links) const;
   void start_summary(TimePoint now, const std::optional<BlockReference>& backlog);
 

@@ -245,6 +245,10 @@ class BlockStore {
   /// Returns the greatest height of a pending header after the first entry_count of the header
   /// log, or 0. A header is pending if its block was never held and is not rejected.
   virtual std::uint64_t find_pending_height(std::uint64_t entry_count) = 0;
+  /// Returns the producer's max_count lowest pending blocks from first_block on, in their order.
+  virtual std::vector<BlockReference> find_pending_blocks(const PublicKey& producer_key,
+                                                          const BlockReference& first_block,
+                                                          std::size_t max_count) = 0;
   /// Returns at most max_count waiting children of parent_id, in the order of their kHeld events.
   virtual std::vector<StoredBlock> find_waiting_children(const BlockId& parent_id,
                                                          std::size_t max_count) = 0;

@@ -104,6 +104,20 @@ std::optional<SignedHeader> IndexReader::find_header(const BlockId& block_id) {
   return query.read_row() ? std::optional(get_signed_header(query, 0)) : std::nullopt;
 }
 
+std::vector<BlockReference> IndexReader::find_pending_blocks(const PublicKey& producer_key,
+                                                             const BlockReference& first_block,
+                                                             std::size_t max_count) {
+  const std::lock_guard lock(mutex_);
+  Query query = database_.start_query(
+      "SELECT height, block_id FROM headers INDEXED BY pending_by_producer WHERE status = 0"
+      " AND substr(signed_header, 121, 32) = ? AND (height, block_id) >= (?, ?)"
+      " ORDER BY height, block_id LIMIT ?",
+      producer_key, first_block.height, first_block.block_id, max_count);
+  std::vector<BlockReference> blocks;
+  while (query.read_row()) blocks.push_back({query.get_integer(0), query.get_hash(1)});
+  return blocks;
+}
+
 std::uint64_t IndexReader::find_pending_height(std::uint64_t entry_count) {
   const std::lock_guard lock(mutex_);
   return database_.read_integer(

@@ -20,6 +20,9 @@ class IndexReader : public BlockStore {
                                                std::size_t max_count) override;
   std::optional<SignedHeader> find_header(const BlockId& block_id) override;
   std::uint64_t find_pending_height(std::uint64_t entry_count) override;
+  std::vector<BlockReference> find_pending_blocks(const PublicKey& producer_key,
+                                                  const BlockReference& first_block,
+                                                  std::size_t max_count) override;
   LogPage read_header_log(const LogCursor& cursor, const LogCursor& end,
                           std::size_t max_entry_count, std::uint64_t min_height) override;
   LogPage read_log(const LogCursor& cursor, const LogCursor& end,

@@ -114,6 +114,8 @@ constexpr const char* kVersion5Additions = R"sql(
     signed_header FROM known_rows ORDER BY height, held_sequence;
   CREATE INDEX headers_by_height ON headers (height);
   CREATE INDEX pending_headers ON headers (height) WHERE status = 0;
+  CREATE INDEX pending_by_producer ON headers (substr(signed_header, 121, 32), height, block_id)
+    WHERE status = 0;
   CREATE INDEX unheld_headers ON headers (parent_id) WHERE status < 2;
   -- The extra lies between the header's 186 fixed bytes and the signature.
   CREATE INDEX blocks_by_extra ON blocks (substr(signed_header, 187, length(signed_header) - 250))

@@ -3,15 +3,25 @@
 
 #include "diagnostics/engine_observer.h"
 #include "index/tree_summary.h"
-#include "sync/sync_client.h"
+#include "sync/block_progress.h"
 
 namespace blockrelay {
+
+struct PeerTip {
+  LinkId link_id = 0;
+  BlockReference block;
+  /// The peer has reported another tip before on this link, or had none.
+  bool has_advanced = false;
+  /// The peer may yet supply the header of a missing block.
+  bool has_pending_headers = false;
+  /// The peer holds a backlog of delayed blocks, of which the node may not track every one.
+  bool has_skipped_delayed_blocks = false;
+};
 
 /// Each peer that is not catching up votes with its tip. The node is stalled if, for a few seconds,
 /// it has not delivered the tips of more than half of the voters.
 /// - A move of its own tip answers only the peers that it follows or has left behind. Rationale:
-/// the
-///   tip also moves on a minority branch, and while the node falls further behind.
+///   the tip also moves on a minority branch, and while the node falls further behind.
 /// - A block in progress does not start a stall, and a rejected or finalized height never counts.
 /// - A tip that the node does not hold is only a claim. It counts only after it has advanced, and
 ///   only from a peer that the node has chosen. Rationale: anyone can open inbound links.

@@ -29,7 +29,4 @@ struct HeaderOffer {
   std::optional<BlockAge> age;
 };
 
-/// A lookup has completed, which may have resolved a peer's last entries.
-struct FinishedLookup {};
-
 }  // namespace blockrelay

@@ -150,6 +150,20 @@ std::optional<SignedHeader> MemoryBlockStore::find_header(const BlockId& block_i
   return headers_[header_indexes_.at(block_id)];
 }
 
+std::vector<BlockReference> MemoryBlockStore::find_pending_blocks(const PublicKey& producer_key,
+                                                                  const BlockReference& first_block,
+                                                                  std::size_t max_count) {
+  std::vector<BlockReference> blocks;
+  for (const auto& [block_id, row] : unheld_rows_) {
+    if (row.is_pending() && row.get_reference() >= first_block &&
+        headers_[header_indexes_.at(block_id)].header.producer_key == producer_key)
+      blocks.push_back(row.get_reference());
+  }
+  std::ranges::sort(blocks);
+  blocks.resize(std::min(blocks.size(), max_count));
+  return blocks;
+}
+
 std::uint64_t MemoryBlockStore::find_pending_height(std::uint64_t entry_count) {
   std::uint64_t height = 0;
   for (const auto& [block_id, row] : unheld_rows_) {

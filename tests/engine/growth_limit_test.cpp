@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
-#include "sync/sync_client.h"
+#include "engine/holder_client.h"
 #include "tests/engine/test_network.h"
 
 namespace blockrelay {
@@ -77,7 +77,7 @@ TEST_P(GrowthLimitTest, RejectionEndsTheDelayAtOnce) {
 TEST_P(GrowthLimitTest, DelayedBlocksHideNoLaterBlockAndAreNotForgotten) {
   start_limited_node(/*blocks_per_s=*/5);
   const TimePoint start_time = get_time();
-  publish_faulty_competitors(SyncClient::kRetainedEntryCount + 2 * kMaxInitialCount);
+  publish_faulty_competitors(HolderClient::kRetainedEntryCount + 2 * kMaxInitialCount);
   EXPECT_TRUE(run_until_delivered(node, publish_chain(3, {}).back(), 2s));
   EXPECT_GT(get_status(node).delayed_block_count, 0u);
   EXPECT_LE(node.store.blocks.size(),
@@ -140,7 +140,7 @@ TEST_P(GrowthLimitTest, BacklogDoesNotSlowAnotherLimitedProducer) {
 TEST_P(GrowthLimitTest, LimitedProducerCannotStopTheChainThatBuildsOnItsBlocks) {
   start_limited_node(/*blocks_per_s=*/0.001);
   // These make the node skip the winning blocks in the peer's log.
-  publish_faulty_competitors(SyncClient::kRetainedEntryCount + 2 * kMaxInitialCount);
+  publish_faulty_competitors(HolderClient::kRetainedEntryCount + 2 * kMaxInitialCount);
   const auto winning_blocks = publish_chain(3, {.key_index = 1});
   publish_faulty_competitors(1);
   ASSERT_FALSE(node.has_delivered(winning_blocks[0]));

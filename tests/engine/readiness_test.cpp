@@ -640,7 +640,7 @@ TEST_P(ReadinessTest, ProducerChangeOrUndoEndsNoCatchUp) {
   const BlockPtr side_block = make_chain(1, {.key_index = 1})[0];
   const auto chain = make_chain(100, {}, 300);
   publish_blocks(producer, chain);
-  producer.upload_rate = 2e6;
+  producer.upload_rate = 400e3;  // The download continues while the log is delayed.
   for (const bool is_undo : {false, true}) {
     TestNode& node = start_new_node();
     publish_block(node, side_block);

@@ -1,8 +1,8 @@
 // False values and floods in synchronisation messages, and lost blocks.
 #include <gtest/gtest.h>
 
+#include "engine/holder_client.h"
 #include "sync/peer_work_queue.h"
-#include "sync/sync_client.h"
 #include "tests/engine/test_network.h"
 
 namespace blockrelay {
@@ -139,7 +139,7 @@ TEST_F(SyncLimitsTest, FalseAbsenceRemovesOnlyItsSenderFromTheHolders) {
 
 TEST_F(SyncLimitsTest, LostBlocksOfTheOnlyHolderHideNoIntactBlock) {
   stop_node(node);
-  const auto lost_blocks = make_chain(SyncClient::kRetainedEntryCount + 8, {.key_index = 1}, 1);
+  const auto lost_blocks = make_chain(HolderClient::kRetainedEntryCount + 8, {.key_index = 1}, 1);
   const auto intact_blocks = make_chain(5, {chain.back().get()});
   publish_blocks(correct_peer, lost_blocks);
   publish_blocks(correct_peer, intact_blocks);

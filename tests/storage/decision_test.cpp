@@ -51,6 +51,20 @@ class Decisions : public testing::Test {
   const std::vector<BlockPtr> chain = make_chain(6, 3);
 };
 
+TEST_F(Decisions, PendingBlocksOfAProducerAreListedByHeight) {
+  save_block(*store, chain[0]);
+  std::vector<SignedHeader> headers;
+  for (const BlockPtr& block : chain) headers.push_back(*block);
+  store->append_events({}, headers);
+  const PublicKey& key = chain[0]->header.producer_key;
+  EXPECT_EQ(store->find_pending_blocks(key, {}, 2),
+            (std::vector{get_reference(2), get_reference(3)}));
+  EXPECT_EQ(store->find_pending_blocks(key, get_reference(6), 2), std::vector{get_reference(6)});
+  EXPECT_TRUE(store->find_pending_blocks({1}, {}, 2).empty());
+  store->reject_block(get_id(1));
+  EXPECT_TRUE(store->find_pending_blocks(key, {}, 2).empty());
+}
+
 TEST_F(Decisions, ConflictsNameTheirCauseAndChangeNothing) {
   save_chain();
   const BlockId fork_id = append_branch(get_reference(2), 1)[0].block_id;
