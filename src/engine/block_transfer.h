@@ -7,6 +7,7 @@
 #include "engine/peer_set.h"
 #include "engine/publish_window.h"
 #include "engine/publisher.h"
+#include "fetch/transaction_id_cache.h"
 #include "index/block_cache.h"
 
 namespace blockrelay {
@@ -70,6 +71,9 @@ class BlockTransfer {
    public:
     explicit ServedBlocks(const BlockTransfer& transfer) : transfer_(transfer) {}
     BlockPtr find_cached_block(const BlockId& block_id) const override;
+    std::span<const Hash> find_transaction_ids(const BlockId& block_id) const override {
+      return transfer_.id_cache_.find_ids(block_id);
+    }
     bool may_have_block(const BlockId& block_id) const override;
 
    private:
@@ -177,6 +181,7 @@ class BlockTransfer {
   std::function<PoolSnapshot()> get_pool_snapshot_;
   std::function<void(std::span<const Hash>)> evict_transactions_;
   ProvenanceTable provenances_;
+  TransactionIdCache id_cache_;
   ServedBlocks served_blocks_{*this};
   std::multimap<BlockId, PendingPublish> pending_publishes_;
   PublishWindow publish_window_{index_.get_tip().height};

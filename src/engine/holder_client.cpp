@@ -238,6 +238,12 @@ bool HolderClient::has_skipped_delayed_blocks() const {
       holders_, [](const auto& entry) { return entry.second.tip.has_skipped_delayed_blocks; });
 }
 
+std::uint64_t HolderClient::get_min_tip_height() const {
+  std::uint64_t height = UINT64_MAX;
+  for (const auto& [link_id, holder] : holders_) height = std::min(height, holder.tip.block.height);
+  return height;
+}
+
 std::vector<PeerTip> HolderClient::get_peer_tips() const {
   std::vector<PeerTip> tips;
   for (const auto& [link_id, peer] : peers_) {

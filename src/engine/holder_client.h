@@ -48,6 +48,8 @@ class HolderClient final : public LogClient {
   std::uint64_t get_tip_height(LinkId link_id) const {
     return holders_.at(link_id).tip.block.height;
   }
+  /// Returns the lowest of those heights, or UINT64_MAX without a peer.
+  std::uint64_t get_min_tip_height() const;
   /// Returns the claims of the peers that are not catching up.
   std::vector<PeerTip> get_peer_tips() const;
   /// Returns the median of the first tip heights that the peers in links reported while ready.

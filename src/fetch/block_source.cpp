@@ -5,7 +5,7 @@
 namespace blockrelay {
 namespace {
 
-/// The fixed work of a request or a read. Trades the rate of small replies (12,000 per second and
+/// The fixed work of a request. Trades the rate of small replies (12,000 per second and
 /// peer) against the network thread's time.
 constexpr std::size_t kFixedWorkBytes = 16 << 10;
 
@@ -57,8 +57,7 @@ void BlockSource::handle_read_result(TimePoint now, const ReadKey& key, DiskRead
   BLOCKRELAY_CHECK(!entry.empty());
   const auto& [read, owner] = entry.mapped();
   result.chunk_bytes = result.chunk.get_byte_count();
-  budget_.finish_read(
-      now, owner, kFixedWorkBytes + result.chunk_bytes + result.chunk_roots.size() * sizeof(Hash));
+  budget_.finish_read(now, owner, result.chunk_bytes + result.chunk_roots.size() * sizeof(Hash));
   *read = std::move(result);
   read->is_complete = true;
 }
@@ -80,7 +79,13 @@ std::optional<ReplyPayload> BlockSource::load_from_memory(const FetchRequest& re
     return build_chunk_payload(request, assembly.get_chunk_contents(request.chunk_index));
   }
   if (!context_.blocks.may_have_block(request.block_id)) return ReplyPayload();
-  return std::nullopt;
+  if (request.kind != RequestKind::kShortIds) return std::nullopt;
+  const std::span<const Hash> ids = context_.blocks.find_transaction_ids(request.block_id);
+  if (request.chunk_index >= get_chunk_count(ids.size())) return std::nullopt;
+  return build_chunk_payload(
+      request, {.ids = ids.subspan(request.chunk_index * kChunkTransactionCount,
+                                   get_chunk_transaction_count(ids.size(), request.chunk_index)),
+                .is_verified = true});
 }
 
 std::shared_ptr<DiskRead> BlockSource::find_or_start_read(LinkId link_id,

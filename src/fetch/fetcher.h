@@ -14,6 +14,8 @@ class BlockLookup {
   virtual ~BlockLookup() = default;
   /// Returns a verified block that is in memory, whether saved or not, or null.
   virtual BlockPtr find_cached_block(const BlockId& block_id) const = 0;
+  /// Returns the transaction IDs of a block that has left the memory, or an empty span.
+  virtual std::span<const Hash> find_transaction_ids(const BlockId&) const { return {}; }
   /// Returns false if the block is certainly not on disk.
   virtual bool may_have_block(const BlockId& block_id) const = 0;
 };

@@ -3,9 +3,9 @@
 namespace blockrelay {
 namespace {
 
-/// In bytes per second. A peer that catches up with a full pool has each chunk read twice and
-/// hashed once for few reply bytes, so these trade its speed (two nominal blocks per second and
-/// holder) against the load that a flood causes.
+/// In bytes per second. A peer that catches up with a full pool has each chunk read for few reply
+/// bytes, so these trade its speed (four nominal blocks per second and holder, or two beyond the
+/// TransactionIdCache) against the load that a flood causes.
 constexpr double kPeerWorkRate = 192 << 20;
 constexpr double kGroupWorkRate = 2 * kPeerWorkRate;
 /// Lets one nominal block pass without delay.

@@ -25,6 +25,10 @@ class MemoryStore final : public MemoryBlockStore {
   std::optional<SignedHeader> find_header(const BlockId& block_id) override;
   LogPage read_header_log(const LogCursor& cursor, const LogCursor& end,
                           std::size_t max_entry_count, std::uint64_t min_height) override;
+  Bytes read_chunk(const BlockId& block_id, std::size_t chunk_index) override {
+    ++chunk_read_count;
+    return MemoryBlockStore::read_chunk(block_id, chunk_index);
+  }
   BlockPtr read_block(const BlockId& block_id) override;
 
   Failure failure = Failure::kNone;
@@ -33,6 +37,7 @@ class MemoryStore final : public MemoryBlockStore {
   std::set<BlockId> damaged_ids;
   /// Counts the reads of the index.
   std::size_t query_count = 0;
+  std::size_t chunk_read_count = 0;
   std::size_t write_count = 0;
   std::size_t commit_count = 0;
 

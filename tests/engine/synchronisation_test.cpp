@@ -127,6 +127,23 @@ TEST_P(SynchronisationTest, CatchesUpFromAllPeers) {
   EXPECT_NEAR(relay_share, 0.5, 0.25);
 }
 
+TEST_P(SynchronisationTest, ShortIdsNeedNoReadWhileAPeerLacksTheirBlocks) {
+  const auto large_chain = make_chain(4, {}, 10'000);
+  const TestNode& lagging_peer = start_withholding_peer({});
+  producer.engine->add_peer(get_time(), {lagging_peer.get_node_id(), "127.0.0.1", 1});
+  advance_time(1s);
+  publish_blocks(producer, large_chain);
+  for (const bool is_any_peer_behind : {true, false}) {
+    TestNode& node = create_node({&producer});
+    for (const BlockPtr& block : large_chain) node.pool.push_back(make_block_segment(block));
+    start_node(node);
+    ASSERT_TRUE(run_until_delivered(node, large_chain.back()));
+    EXPECT_EQ(producer.store.chunk_read_count == 0, is_any_peer_behind);
+    producer.engine->remove_peer(get_time(), lagging_peer.get_node_id());
+    advance_time(1s);
+  }
+}
+
 TEST_P(SynchronisationTest, SteadyStateCostsOneSmallMessagePerLinkLogAndBlock) {
   TestNode& node = start_new_node({&producer});
   advance_time(1s);

@@ -1,0 +1,51 @@
+// The transaction IDs of the blocks that a peer still lacks.
+#pragma once
+
+#include <deque>
+
+#include "block/block.h"
+
+namespace blockrelay {
+
+/// A peer that returns with its pool first requests short IDs, which would otherwise make the
+/// server read and hash each block. The IDs are a seventh of a nominal block, and share its memory.
+class TransactionIdCache {
+ public:
+  /// 27 nominal blocks, or 10 s of a chain of 89 MB/s.
+  static constexpr std::size_t kMaxBytes = 128 << 20;
+  static constexpr std::size_t kMaxBlockCount = 256;
+
+  /// Evicts the oldest blocks beyond the limits.
+  void add_block(const Block& block) {
+    const SharedArray<Hash>& ids = block.body.transaction_ids;
+    entries_.push_back({block.block_id, block.header.height, ids.share_range(0, ids.size())});
+    std::size_t id_count = 0;
+    for (const Entry& entry : entries_) id_count += entry.ids.size();
+    for (; id_count * sizeof(Hash) > kMaxBytes || entries_.size() > kMaxBlockCount;
+         entries_.pop_front()) {
+      id_count -= entries_.front().ids.size();
+    }
+  }
+
+  void remove_blocks(std::uint64_t max_height) {
+    std::erase_if(entries_, [=](const Entry& entry) { return entry.height <= max_height; });
+  }
+
+  /// Returns an empty span for an unknown block.
+  std::span<const Hash> find_ids(const BlockId& block_id) const {
+    const auto entry = std::ranges::find(entries_, block_id, &Entry::block_id);
+    return entry == entries_.end() ? std::span<const Hash>() : entry->ids;
+  }
+
+ private:
+  struct Entry {
+    BlockId block_id{};
+    std::uint64_t height = 0;
+    SharedArray<Hash> ids;
+  };
+
+  /// Oldest first.
+  std::deque<Entry> entries_;
+};
+
+}  // namespace blockrelay
