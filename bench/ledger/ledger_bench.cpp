@@ -27,6 +27,19 @@ constexpr Duration kSliceInterval = 500ms;
 constexpr std::string_view kDomain = "transaction";
 const SigningKey kUserKey(KeySeed{1});
 
+/// A wall time, and the CPU time of the process, which has both relays and both ledgers.
+struct Timestamp {
+  TimePoint time = steady_clock::now();
+  std::clock_t cpu_time = std::clock();
+};
+
+void report_stage(benchmark::State& state, const std::string& name, Timestamp start,
+                  Timestamp end) {
+  state.counters[name + "_ms"] = to_milliseconds(end.time - start.time);
+  state.counters[name + "_cpu_ms"] =
+      1e3 * static_cast<double>(end.cpu_time - start.cpu_time) / CLOCKS_PER_SEC;
+}
+
 struct Site {
   Site(const std::string& key_path, bool uses_http)
       : relay(create_config(key_path)),
@@ -105,20 +118,20 @@ class Consumer {
 
   void consume_block() {
     const BlockId block_id = wait_for_block();
-    held_time = steady_clock::now();
+    held_time = Timestamp();
     const ReceivedList& list = lists_.emplace_back(site_.ledger_interface->read_block(block_id));
-    read_time = steady_clock::now();
+    read_time = Timestamp();
     const std::vector<ByteSpan> missing = parse_transaction_list(list.missing_list);
     transactions.clear();
     auto next_missing = missing.begin();
     for (const PoolHandle handle : list.handles)
       transactions.push_back(handle != 0 ? site_.pool[handle] : *next_missing++);
-    resolved_time = steady_clock::now();
+    resolved_time = Timestamp();
     validate_transactions(missing);
-    validated_time = steady_clock::now();
+    validated_time = Timestamp();
   }
 
-  TimePoint held_time, read_time, resolved_time, validated_time;
+  Timestamp held_time, read_time, resolved_time, validated_time;
   /// Its pages are mapped beforehand, as those of a buffer that a ledger reuses.
   std::vector<ByteSpan> transactions;
 
@@ -158,7 +171,7 @@ class Consumer {
 enum Mode { kNoDraft, kUnreadDraft, kReadDraft };
 
 /// Returns the time at which the block was chosen.
-TimePoint produce_block(Site& site, std::span<const PoolHandle> handles, Mode mode) {
+Timestamp produce_block(Site& site, std::span<const PoolHandle> handles, Mode mode) {
   std::optional<DraftId> draft_id;
   std::size_t drafted_count = 0;
   if (mode != kNoDraft) {
@@ -170,7 +183,7 @@ TimePoint produce_block(Site& site, std::span<const PoolHandle> handles, Mode mo
       std::this_thread::sleep_for(kSliceInterval);
     }
   }
-  const TimePoint start_time = steady_clock::now();
+  const Timestamp start_time;
   site.ledger_interface->publish_block(draft_id, handles.subspan(drafted_count));
   return start_time;
 }
@@ -190,16 +203,15 @@ void measure_ledger_to_ledger(benchmark::State& state) {
     std::this_thread::sleep_for(2s);
     Consumer consumer(receiver, block_mode == kReadDraft);
     auto consumption = std::async(std::launch::async, &Consumer::consume_block, &consumer);
-    const TimePoint start_time = produce_block(producer, workload.handles, block_mode);
+    const Timestamp start_time = produce_block(producer, workload.handles, block_mode);
     consumption.get();
     BLOCKRELAY_CHECK(
         std::ranges::equal(consumer.transactions, workload.transactions, std::ranges::equal));
-    state.counters["held_ms"] = to_milliseconds(consumer.held_time - start_time);
-    state.counters["read_ms"] = to_milliseconds(consumer.read_time - consumer.held_time);
-    state.counters["resolve_ms"] = to_milliseconds(consumer.resolved_time - consumer.held_time);
-    state.counters["validate_ms"] =
-        to_milliseconds(consumer.validated_time - consumer.resolved_time);
-    return consumer.validated_time - start_time;
+    report_stage(state, "held", start_time, consumer.held_time);
+    report_stage(state, "read", consumer.held_time, consumer.read_time);
+    report_stage(state, "resolve", consumer.held_time, consumer.resolved_time);
+    report_stage(state, "validate", consumer.resolved_time, consumer.validated_time);
+    return consumer.validated_time.time - start_time.time;
   };
   transfer_block(150'000, kNoDraft);
   for (auto iteration : state)
