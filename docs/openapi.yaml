@@ -114,6 +114,23 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/TransactionList"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/pending-blocks:
+    get:
+      operationId: list_pending_blocks
+      summary: List the saved headers of one height whose blocks are neither held nor refused
+      parameters:
+        - {name: height, in: query, required: true, schema: {$ref: "#/components/schemas/Unsigned"}}
+      responses:
+        "200":
+          description: A ledger that has such a block's transactions can import it.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [blocks]
+                properties:
+                  blocks: {type: array, items: {$ref: "#/components/schemas/Block"}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/side-blocks:
     get:
       operationId: list_side_blocks

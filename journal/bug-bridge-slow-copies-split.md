@@ -16,7 +16,7 @@ and in none of 4 with it. In two of those, the slower relay waited and then chan
 that no peer supplies. A faulty producer can add one delay for each height. An update lists the side blocks while a head waits:
 with 3,000 of them, a publication took about four times as long on a loaded host.
 
-**Open.** The wait does not cover [a slow link between other relays](bug-bridge-distant-copies-split.md). Also, one bridge can finalize while the other still fetches. If the second then publishes a new block on its own chain, it
+**Open until the bridge stopped reporting finality.** The wait does not cover [a slow link between other relays](bug-bridge-distant-copies-split.md). Also, one bridge can finalize while the other still fetches. If the second then publishes a new block on its own chain, it
 compares the IDs at that height, and half of the time finalizes the other chain.
 
 **Other options.** Waiting while any other copy is held, or without a timeout, would let one stale or withheld block stop finality.

@@ -41,13 +41,14 @@ Twenty of their names no longer exist.
 | --- | --- |
 | Five on the wait for peers, and the extension block's entry | Unit tests in `tests/bridge` |
 | Late publisher, wiped peer, idle connection | Renamed system tests |
-| Four on a reorganisation below, or a split at, the finalized block | The same scenarios with pruning. Relays that pruned different copies are an expected failure. |
+| Four on a reorganisation below, or a split at, the finalized block | The same scenarios with pruning. Relays that pruned different copies rebuild them. |
 | Six on finality's wait for competing copies | There is no finality. One test has both chains of copies before the prune, and a new one has the second chain after it. |
 | The Python function for the relay's root | The bridge no longer computes that root. |
 
 ## Findings
 
 - A killed `litecoind` loses every block since its last flush. If its relay has pruned them, it needs its own peers.
-- Publishers that each prune their own copies cannot converge: a copy's ID depends on its parent's, which is pruned too.
-  Submitting undelivered blocks whose native parent the node has would keep the nodes on one chain meanwhile.
+- Publishers that each prune their own copies did not converge at first: a copy's ID depends on its parent's, which is pruned too. Submitting undelivered blocks
+  would have kept the nodes on one chain, but left two chains of copies for good. Since pruning keeps the signed headers, the bridge instead imports the missing copies
+  from its node. That costs one upload per block since the fork.
 - For that reason, a backlog above `--prune-depth` still waits for existing copies.

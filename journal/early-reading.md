@@ -24,6 +24,10 @@ The 405 ms are 212 until `held`, 73 for the resolution and 119 for the remainder
 therefore hold at best on an idle host. The benchmark has since mapped the ledger's output buffer beforehand. Its one run, at a load average of 146, showed no gain
 (840 and 318 ms), and had three quarters of the resolution in the read.
 
+With three cores of their own, on a host with a load average of 50 to 120, all three interfaces met the target for a draft. The misses above were waits for a core.
+
+RESULTS
+
 ## Python
 
 Looking up 1.5 million random handles in a pool of 3 million, at a load average of 20, in three runs:

@@ -11,17 +11,18 @@ import random
 import tempfile
 import time
 from array import array
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from nacl.signing import SigningKey
 
 from benchmark_api import TIMEOUT_S, check_equal
-from blockrelay_client import DraftHint, HandleList, PoolSelection, RelayClient
+from blockrelay_client import DraftHint, HandleList, HeaderHint, PoolSelection, RelayClient
 from local_node import NodeLauncher, wait_until
 
 TRANSACTION_BYTES, SIGNATURE_BYTES, MISS_INTERVAL = 214, 64, 20
-SLICE_COUNT, SLICE_INTERVAL_S = 30, 0.5
+SLICE_COUNT = 30
 USER_KEY = SigningKey(bytes(32))
 
 
@@ -43,21 +44,18 @@ class Ledger:
     def select_transactions(self, handles: "array[int]") -> PoolSelection:
         return PoolSelection(self.pool_epoch, handles, lambda index: self.pool[handles[index]])
 
-    def validate_draft(self, drafted_count: int) -> None:
-        with self.client.open_hints() as hints:
-            while len(self.transactions) < drafted_count:
-                if not isinstance(hint := next(hints), DraftHint):
-                    continue
-                part = self.client.get_draft_handles(
-                    hint.draft_id, first_index=len(self.transactions)
-                )
-                handles = array("Q", part.handles)
-                for handle, index in enumerate(part.zero_indexes, len(self.pool)):
-                    handles[index] = handle
-                self.drafted_handles += handles
-                self.transactions += part.resolve_transactions(self.pool)
-                validate_transactions(part.transactions)
-                self.add_transactions(part.transactions)
+    def validate_draft(self, hints: Iterator[HeaderHint | DraftHint], drafted_count: int) -> None:
+        while len(self.transactions) < drafted_count:
+            if not isinstance(hint := next(hints), DraftHint):
+                continue
+            part = self.client.get_draft_handles(hint.draft_id, first_index=len(self.transactions))
+            handles = array("Q", part.handles)
+            for handle, index in enumerate(part.zero_indexes, len(self.pool)):
+                handles[index] = handle
+            self.drafted_handles += handles
+            self.transactions += part.resolve_transactions(self.pool)
+            validate_transactions(part.transactions)
+            self.add_transactions(part.transactions)
 
     def resolve_block(self, block: HandleList) -> None:
         """Looks up only the transactions that follow the draft."""
@@ -73,7 +71,9 @@ def validate_transactions(transactions: list[bytes]) -> None:
         USER_KEY.verify_key.verify(transaction)
 
 
-def measure_block(producer_client: RelayClient, receiver_client: RelayClient, count: int) -> None:
+def measure_block(
+    producer_client: RelayClient, receiver_client: RelayClient, count: int, interval_s: float
+) -> None:
     transactions = [
         random.randbytes(TRANSACTION_BYTES)
         if index % MISS_INTERVAL
@@ -87,10 +87,10 @@ def measure_block(producer_client: RelayClient, receiver_client: RelayClient, co
     slice_size = count // SLICE_COUNT
     drafted_count = slice_size * (SLICE_COUNT - 1)
     parent_id, draft_id = producer_client.get_status()["tip_id"], producer_client.create_draft(1)
-    with ThreadPoolExecutor(1) as thread:
-        validation = thread.submit(receiver.validate_draft, drafted_count)
+    with ThreadPoolExecutor(1) as thread, receiver_client.open_hints() as hints:
+        validation = thread.submit(receiver.validate_draft, hints, drafted_count)
         for start in range(0, drafted_count, slice_size):
-            time.sleep(SLICE_INTERVAL_S)
+            time.sleep(interval_s)
             selection = producer.select_transactions(handles[start : start + slice_size])
             producer_client.append_to_draft(draft_id, start, selection)
         validation.result()
@@ -115,6 +115,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--bin-directory", type=Path, default=Path("build/release/bin"))
     parser.add_argument("--transaction-count", type=int, default=1_200_000)
+    parser.add_argument("--slice-interval-s", type=float, default=0.5)
     arguments = parser.parse_args()
     if arguments.transaction_count < SLICE_COUNT:
         parser.error(f"--transaction-count={arguments.transaction_count} is below {SLICE_COUNT}")
@@ -129,7 +130,9 @@ def main() -> None:
             options += node.get_peer_options()
             clients.append(RelayClient(node.directory))
         wait_until(clients[1].is_ready, "the receiver is ready", TIMEOUT_S)
-        measure_block(clients[0], clients[1], arguments.transaction_count)
+        measure_block(
+            clients[0], clients[1], arguments.transaction_count, arguments.slice_interval_s
+        )
 
 
 if __name__ == "__main__":

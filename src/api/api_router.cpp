@@ -44,6 +44,7 @@ const ApiRoute kApiRoutes[] = {
      {"wait_s", "first_index", "count", "format"}},
     {"GET", "/v1/events", handle_stream_events, {"from_height"}},
     {"GET", "/v1/hints", handle_stream_hints},
+    {"GET", "/v1/pending-blocks", handle_list_pending_blocks, {"height"}},
     {"GET", "/v1/side-blocks", handle_list_side_blocks, {"after"}},
     {"PUT", "/v1/head", handle_set_head},
     {"POST", "/v1/blocks/*/reject", handle_reject_block},

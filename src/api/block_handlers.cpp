@@ -1,4 +1,4 @@
-// /v1/blocks and /v1/side-blocks.
+// /v1/blocks, /v1/pending-blocks and /v1/side-blocks.
 #include <fmt/core.h>
 
 #include "api/draft_seals.h"
@@ -15,7 +15,7 @@ namespace {
 constexpr std::size_t kSideBlockPageSize = 256;
 constexpr std::uint64_t kMaxWaitSeconds = 60;
 
-JsonObject make_block_object(const SignedHeader& signed_header, BlockState state) {
+JsonObject make_block_object(const SignedHeader& signed_header, bool is_delivered) {
   const Header& header = signed_header.header;
   return {{"block_id", to_hex(signed_header.block_id)},
           {"version", 1},
@@ -31,7 +31,11 @@ JsonObject make_block_object(const SignedHeader& signed_header, BlockState state
           {"extra", to_hex(header.extra)},
           {"header", to_hex(serialize_header(header))},
           {"signature", to_hex(signed_header.signature)},
-          {"delivered", state == BlockState::kDelivered}};
+          {"delivered", is_delivered}};
+}
+
+JsonObject make_block_object(const SignedHeader& signed_header, BlockState state) {
+  return make_block_object(signed_header, state == BlockState::kDelivered);
 }
 
 JsonArray make_block_array(const std::vector<HeldBlock>& blocks) {
@@ -178,6 +182,14 @@ void handle_list_blocks(ApiRequest& request) {
   for (const BlockId& block_id : list.pending_ids) pending_ids.emplace_back(to_hex(block_id));
   send_json(request.exchange,
             {{"blocks", make_block_array(list.blocks)}, {"pending_ids", pending_ids}});
+}
+
+void handle_list_pending_blocks(ApiRequest& request) {
+  const std::uint64_t height = parse_unsigned("height", request.get_parameter("height"));
+  JsonArray blocks;
+  for (const SignedHeader& header : request.relay.list_pending_headers(height))
+    blocks.emplace_back(make_block_object(header, /*is_delivered=*/false));
+  send_json(request.exchange, {{"blocks", blocks}});
 }
 
 void handle_list_side_blocks(ApiRequest& request) {

@@ -15,6 +15,7 @@ void handle_publish_block(ApiRequest& request);
 void handle_get_block(ApiRequest& request);
 void handle_get_block_transactions(ApiRequest& request);
 void handle_list_blocks(ApiRequest& request);
+void handle_list_pending_blocks(ApiRequest& request);
 void handle_list_side_blocks(ApiRequest& request);
 
 struct EngineStatus;

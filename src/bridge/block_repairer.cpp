@@ -88,9 +88,7 @@ bool BlockRepairer::is_damaged(const RelayBlock& block) const {
 
 bool BlockRepairer::repair_block(const RelayBlock& block) const {
   if (!context_.node.has_block(block.native_id)) return false;
-  context_.relay.request_bytes(
-      {"POST", "/v1/blocks?" + block.import_query,
-       read_complete_block(context_.node, block.native_id).build_transaction_list()});
+  context_.relay.import_block(block, read_complete_block(context_.node, block.native_id));
   context_.logger.write_log(LogSeverity::kInfo, "repaired",
                             {{"block_id", block.block_id}, {"native_id", block.native_id}});
   return true;

@@ -45,6 +45,7 @@ void ChainExchange::exchange_blocks() {
   const std::string best_id = context_.node.get_best_id();
   if (peer_ != nullptr && context_.options.is_publishing) peer_->report_best_block(best_id);
   if (status.has_excessive_prune) pruner_.lower_prune_height(status);
+  gap_filler_.fill_gaps(status);
   if (settled_state_ == std::pair(status, best_id)) return;
   settled_state_.reset();
   bool is_settled = true;

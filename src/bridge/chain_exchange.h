@@ -5,6 +5,7 @@
 #include "bridge/chain_pruner.h"
 #include "bridge/chain_publisher.h"
 #include "bridge/early_publisher.h"
+#include "bridge/gap_filler.h"
 #include "bridge/head_reporter.h"
 
 namespace blockrelay {
@@ -39,6 +40,7 @@ class ChainExchange {
   BlockSubmitter submitter_;
   HeadReporter head_reporter_{context_, submitter_};
   ChainPruner pruner_{context_};
+  GapFiller gap_filler_{context_, pruner_};
   ChainPublisher publisher_{context_, submitter_};
   ConditionLog log_;
   /// The state of both chains at the last update that left nothing to do.

@@ -48,6 +48,10 @@ RelayStatus RelayClient::get_status() const {
   const auto get_id = [&](const char* key) {
     return status.at(key).is_null() ? std::string() : status.at(key).get<std::string>();
   };
+  const auto has_warning = [&](const char* kind) {
+    return std::ranges::any_of(status.at("warnings"),
+                               [&](const json& warning) { return warning.at("kind") == kind; });
+  };
   return {get_id("chain_id"),
           status.at("pool_epoch"),
           get_id("tip_id"),
@@ -61,9 +65,8 @@ RelayStatus RelayClient::get_status() const {
           status.at("undelivered_block_count"),
           status.at("missing_block_count"),
           status.at("ready"),
-          std::ranges::any_of(status.at("warnings"), [](const json& warning) {
-            return warning.at("kind") == "excessive_prune";
-          })};
+          has_warning("excessive_prune"),
+          has_warning("chain_gap")};
 }
 
 std::vector<RelayBlock> RelayClient::list_blocks(std::uint64_t height) const {
@@ -80,6 +83,13 @@ std::vector<RelayBlock> RelayClient::list_blocks(std::uint64_t height) const {
 std::vector<RelayBlock> RelayClient::list_delivered_blocks(std::uint64_t height) const {
   std::vector<RelayBlock> blocks = list_blocks(height);
   std::erase_if(blocks, [](const RelayBlock& block) { return !block.is_delivered; });
+  return blocks;
+}
+
+std::vector<RelayBlock> RelayClient::list_pending_blocks(std::uint64_t height) const {
+  std::vector<RelayBlock> blocks;
+  const json list = request_json({.target = fmt::format("/v1/pending-blocks?height={}", height)});
+  for (const json& block : list.at("blocks")) blocks.push_back(parse_relay_block(block));
   return blocks;
 }
 
@@ -129,6 +139,10 @@ RelayBlock RelayClient::publish_block(const std::string& parent_id,
     if (error.code != "unknown_handle" && error.code != "stale_pool_epoch") throw;
   }
   return parse_relay_block(request_json({"POST", target, block.build_transaction_list()}));
+}
+
+void RelayClient::import_block(const RelayBlock& block, const NativeBlock& contents) const {
+  request_bytes({"POST", "/v1/blocks?" + block.import_query, contents.build_transaction_list()});
 }
 
 void RelayClient::reject_block(const std::string& block_id) const {

@@ -25,6 +25,8 @@ struct RelayStatus {
   bool is_ready = false;
   /// The chain of most peers forks below prune_height.
   bool has_excessive_prune = false;
+  /// No peer supplies a block that delivery waits for.
+  bool has_chain_gap = false;
 
   bool operator==(const RelayStatus&) const = default;
 };
@@ -44,6 +46,7 @@ class RelayClient {
   /// An empty result does not mean that the network has no block at height.
   std::vector<RelayBlock> list_blocks(std::uint64_t height) const;
   std::vector<RelayBlock> list_delivered_blocks(std::uint64_t height) const;
+  std::vector<RelayBlock> list_pending_blocks(std::uint64_t height) const;
   std::vector<RelayBlock> list_side_blocks() const;
   /// Returns nothing for the base block, a checkpoint, and a pruned, rejected or missing block.
   std::optional<RelayBlock> find_block(const std::string& block_id, std::uint64_t height) const;
@@ -56,6 +59,8 @@ class RelayClient {
 
   /// Uses the handles of block, and repeats the request with the bytes if the relay lacks one.
   RelayBlock publish_block(const std::string& parent_id, const NativeBlock& block) const;
+  /// contents is the native block of which block is a copy.
+  void import_block(const RelayBlock& block, const NativeBlock& contents) const;
   void reject_block(const std::string& block_id) const;
   // These return false if the relay answers 409.
   bool try_set_head(const std::string& block_id) const;

@@ -121,17 +121,21 @@ EngineKnowledge query_knowledge(NodeRuntime& runtime, const BlockSelector& selec
   return knowledge;
 }
 
-/// Returns the IDs of those saved headers whose blocks the node does not refuse.
-std::vector<BlockId> list_expected_ids(NodeRuntime& runtime,
-                                       std::span<const SignedHeader> headers) {
-  std::vector<BlockId> block_ids;
-  if (headers.empty()) return block_ids;
+/// Returns those saved headers whose blocks the node neither holds nor refuses.
+std::vector<SignedHeader> select_pending_headers(NodeRuntime& runtime,
+                                                 std::vector<SignedHeader> headers,
+                                                 std::span<const HeldBlock> held_blocks = {}) {
+  for (const HeldBlock& block : held_blocks) {
+    std::erase_if(headers, [&](const SignedHeader& header) {
+      return header.block_id == block.signed_header.block_id;
+    });
+  }
+  if (headers.empty()) return headers;
   runtime.call_engine([&](Engine& engine, TimePoint) {
-    for (const SignedHeader& header : headers) {
-      if (engine.is_block_expected(header)) block_ids.push_back(header.block_id);
-    }
+    std::erase_if(headers,
+                  [&](const SignedHeader& header) { return !engine.is_block_expected(header); });
   });
-  return block_ids;
+  return headers;
 }
 
 }  // namespace
@@ -257,7 +261,7 @@ HeldBlock Relay::get_block(const BlockId& block_id) {
       availability != Availability::kAbsent ? view.get_state(*indexed_block) : std::nullopt;
   if (!state) {
     const std::optional<SignedHeader> header = runtime_->get_store().find_header(block_id);
-    if (!pending_ids.empty() || (header && !list_expected_ids(*runtime_, {&*header, 1}).empty()))
+    if (!pending_ids.empty() || (header && !select_pending_headers(*runtime_, {*header}).empty()))
       throw make_error(kPending, "announced, but not held yet");
   }
   if (!state && is_catching_up) throw make_error(kCatchingUp, "not held; the node is catching up");
@@ -307,16 +311,19 @@ BlockList Relay::list_blocks(std::uint64_t height) {
         fmt::format("no block is held at height={}; the node is catching up", height));
   }
   std::set<BlockId> pending_ids(knowledge.pending_ids.begin(), knowledge.pending_ids.end());
-  std::vector<SignedHeader> headers = store.find_headers_at_height(height);
-  for (const HeldBlock& block : list.blocks) {
-    const BlockId& held_id = block.signed_header.block_id;
-    pending_ids.erase(held_id);
-    std::erase_if(headers, [&](const SignedHeader& header) { return header.block_id == held_id; });
-  }
-  for (const BlockId& block_id : list_expected_ids(*runtime_, headers))
-    pending_ids.insert(block_id);
+  for (const HeldBlock& block : list.blocks) pending_ids.erase(block.signed_header.block_id);
+  for (const SignedHeader& header :
+       select_pending_headers(*runtime_, store.find_headers_at_height(height), list.blocks))
+    pending_ids.insert(header.block_id);
   list.pending_ids.assign(pending_ids.begin(), pending_ids.end());
   return list;
+}
+
+std::vector<SignedHeader> Relay::list_pending_headers(std::uint64_t height) {
+  const IndexView view = query_knowledge(*runtime_, height).view;
+  DiskBlockStore& store = runtime_->get_store();
+  return select_pending_headers(*runtime_, store.find_headers_at_height(height),
+                                to_held_blocks(view, store.find_blocks_at_height(height)));
 }
 
 SideBlockPage Relay::list_side_blocks(std::uint64_t cursor, std::size_t max_count) {

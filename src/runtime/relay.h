@@ -120,6 +120,8 @@ class Relay {
                            const std::function<bool()>& is_cancelled = {});
   /// Throws BlockUnavailableError if the node is catching up and holds no block at height.
   BlockList list_blocks(std::uint64_t height);
+  /// Returns the saved headers of height's pending blocks, with which a ledger can import them.
+  std::vector<SignedHeader> list_pending_headers(std::uint64_t height);
   /// Lists the held blocks other than the tip and its ancestors, oldest first. The first cursor is
   /// 0.
   SideBlockPage list_side_blocks(std::uint64_t cursor, std::size_t max_count);

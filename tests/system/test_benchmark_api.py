@@ -22,3 +22,10 @@ def test_benchmark_reports_every_operation():
 
 def test_handle_benchmark_reports_both_formats_and_clients():
     assert len(list_operations("benchmark_handles.py")) == 9
+
+
+def test_python_ledger_benchmark_reports_every_stage():
+    command = [sys.executable, REPOSITORY / "tools/benchmark_python_ledger.py"]
+    options = ["--transaction-count=600", "--slice-interval-s=0", "--bin-directory", BIN_DIRECTORY]
+    output = subprocess.check_output([*command, *options], text=True)
+    assert [line.split(":")[0] for line in output.splitlines()] == ["held", "resolved", "validated"]

@@ -4,7 +4,7 @@ import pytest
 
 from block_format import CHAIN_ID
 from native_block import split_block
-from node_process import get_program_output, wait_until
+from node_process import get_program_output
 from rpc_proxy import run_rpc_proxy
 
 
@@ -126,26 +126,28 @@ def test_bridges_follow_a_reorganisation_below_their_prune_height(
     assert site.relay.get_status()["finalized_id"] is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no relay has the pruned copies")
-def test_block_crosses_relays_that_pruned_different_copies(start_site, producer_key, tmp_path):
+@pytest.mark.parametrize("block_count", [4, 24])
+def test_block_crosses_relays_that_pruned_different_copies(
+    start_site, producer_key, tmp_path, block_count
+):
     """Each relay has had its own publisher, whose chain the other one never received."""
     key_path = tmp_path / "second.key"
     keys = [producer_key.public_key, get_program_output("keygen", "--output", key_path)]
     miner = start_site([], has_bridge=False, producer=keys)
     site = start_site([], has_bridge=False, producer=keys, producer_key=key_path)
-    native_ids = miner.mine_blocks(4)
+    native_ids = miner.mine_blocks(block_count)
     site.copy_blocks(miner, native_ids)
     for publisher in (miner, site):
         publisher.publish_copies(native_ids, split_block)
         publisher.start_bridge("--publish", "--prune-depth=1")
-        publisher.relay.wait_for_status(prune_height=3)
+        publisher.relay.wait_for_status(prune_height=block_count - 1)
     site.client.add_peer(miner.relay.address)
     (native_id,) = miner.mine_blocks(1)
-    wait_until(
-        lambda: site.find_best_id() == native_id or "chain_gap" in site.relay.read_log(),
-        "the block or the report of a gap",
-    )
-    assert site.find_best_id() == native_id
+    site.wait_for_head(native_id)
+    (native_id,) = site.mine_blocks(1)
+    for publisher in (miner, site):
+        publisher.wait_for_head(native_id)
+    assert site.relay.get_status()["head_id"] == miner.relay.get_status()["head_id"]
 
 
 def test_bridges_choose_one_chain_of_concurrent_copies(start_site):

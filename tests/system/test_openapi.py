@@ -86,6 +86,7 @@ def test_every_documented_response_matches_a_real_one(start_node):
     draft_id = call_operation("POST /v1/drafts", height=2)["draft_id"]
     call_operation("POST /v1/drafts/{draft_id}/transactions", draft_id, body, first_index=0)
     call_operation("GET /v1/blocks", height=1)
+    call_operation("GET /v1/pending-blocks", height=1)
     call_operation("POST /v1/peers", body={"address": f"{'12' * 32}@{peer.options['listen']}"})
     call_operation("PUT /v1/producers", body=node.get_json("/v1/producers"))
     call_operation("PATCH /v1/producers", body={"add": [{"key": "12" * 32}], "remove": ["34" * 32]})

@@ -148,3 +148,18 @@ def test_wait_does_not_delay_a_stop(node):
         time.sleep(0.2)
         node.stop()
         assert connection.getresponse().status == 503
+
+
+def test_pending_block_is_imported_with_its_listed_header(node):
+    client = relay.RelayClient(node.directory)
+    block = client.publish_block(CHAIN_ID, [b"a"])
+    client.publish_block(block["block_id"], [b"b"])
+    assert client.list_pending_blocks(1) == []
+    client.prune_blocks(2)
+    assert client.list_pending_blocks(1) == []
+    client.undo_prune(1)
+    (pending,) = client.list_pending_blocks(1)
+    assert pending == block | {"delivered": False}
+    client.import_block(pending, [b"a"])
+    assert client.list_pending_blocks(1) == []
+    assert client.get_block_transactions(block["block_id"]) == [b"a"]

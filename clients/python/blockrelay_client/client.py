@@ -230,6 +230,11 @@ class RelayClient:
         result = self._request_json("GET", f"/v1/blocks?height={height}", required_keys=("blocks",))
         return cast(BlockList, result)
 
+    def list_pending_blocks(self, height: int) -> list[Block]:
+        """Returns the blocks that import_block could supply, because the node has their headers."""
+        target = f"/v1/pending-blocks?height={height}"
+        return cast(list[Block], self._request_member("blocks", "GET", target))
+
     def list_blocks_by_extra(self, extra: bytes) -> Generator[Block, None, None]:
         """Yields the held blocks with that extra. Raises BlockNotHeldError like list_blocks."""
         return self._read_pages("/v1/blocks", "blocks", "next_cursor", extra=extra.hex())
