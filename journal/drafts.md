@@ -96,6 +96,13 @@ The table has t95 in ms for `scenarios/targets/draft-partial.toml` with modelled
 | 95%, reordered | 2,373 | 1,724 |
 | 95%, but unused | 2,666 | 2,309 |
 
+These ran once on 1,000 nodes, with the fresh seed 77101:
+
+| Drafted | 0% | 10% | 50% | 95% | 50%, reordered | 95%, reordered |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 2,835 | 2,781 | 2,346 | 667 | Not run | Not run |
+| After | 2,498 | 2,349 | 1,614 | 677 | 2,089 | 1,765 |
+
 The first rule chose the delta by the remainder's size alone, and so kept the 2,373 ms: the producer searched for 0.5 s, and each receiver then copied and saved the
 block for 0.5 s. A large block now needs runs of 64 transactions. An ordered whole list keeps its delta up to a remainder of a third, because the delta's 2,169 and 1,019 ms
 cross the segments' 1,996 and 1,691 at about 58% drafted.

@@ -26,7 +26,15 @@ therefore hold at best on an idle host. The benchmark has since mapped the ledge
 
 With three cores of their own, on a host with a load average of 50 to 120, all three interfaces met the target for a draft. The misses above were waits for a core.
 
-RESULTS
+| Case, ms | C++ | HTTP | Python, without the round trip |
+| --- | --- | --- | --- |
+| 256 MB, draft read early, until validated (four, four and three runs) | 356 to 487 | 322 to 489 | 351 to 410 |
+| Its CPU time (three runs): both relays and both ledgers, or in Python the receiving ledger | 406 to 618 | 311 to 622 | 201 to 233 |
+| 320 MB, from `held` until resolved (three runs) | 81 to 95 | 88 to 101 | 524 (median) |
+| Its CPU time (two runs) | 140 to 166 | 174 to 183 | |
+
+The Python ledger of `tools/benchmark_python_ledger.py` compares the block's handles with its draft's, and looks up only the rest. Without a draft, the read takes 159 ms and the
+lookups 365. Disabling the garbage collector, or one `itemgetter` for all handles, changed nothing.
 
 ## Python
 

@@ -23,6 +23,10 @@ further round trip at the second hop, whose cause was not found. With round trip
 Without a refusal, the parent's symbols are acknowledged and then dropped. The larger buffer gains 100 ms at the third hop, but lets any peer occupy 2.4 MB with
 unauthenticated data, and leaves a parent sending to a node that may never get the key.
 
+A datagram trace of the same line in virtual time gave costs of 202, 235 and 250 ms in each of two blocks. The first hop announces itself as soon as it has the key, and its parent
+resumes as soon as that arrives, so 200 ms are the lateness plus one round trip. No further round trip appeared at the second hop. The target therefore needs round trips of at most
+50 ms, or a node that keeps and decodes the symbols of an unknown producer.
+
 ## The change
 
 The API's thread builds the new set, and the network thread swaps a pointer. The cursors stay unless the change adds a key whose blocks they may have passed.
