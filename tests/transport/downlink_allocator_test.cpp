@@ -1,5 +1,4 @@
 #include "transport/downlink_allocator.h"
-#include "base/trace.h"  // TRACE
 
 #include <gtest/gtest.h>
 
