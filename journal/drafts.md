@@ -100,8 +100,10 @@ These ran once on 1,000 nodes, with the fresh seed 77101:
 
 | Drafted | 0% | 10% | 50% | 95% | 50%, reordered | 95%, reordered |
 | --- | --- | --- | --- | --- | --- | --- |
-| Before | 2,835 | 2,781 | 2,346 | 667 | Not run | Not run |
+| Before | 2,835 | 2,781 | 2,346 | 667 | 3,146 | 2,463 |
 | After | 2,498 | 2,349 | 1,614 | 677 | 2,089 | 1,765 |
+
+With a tenth of 60 nodes killed after 0.5 s, 0%, 50% and 50% reordered took 2,478, 1,605 and 2,076 ms.
 
 The first rule chose the delta by the remainder's size alone, and so kept the 2,373 ms: the producer searched for 0.5 s, and each receiver then copied and saved the
 block for 0.5 s. A large block now needs runs of 64 transactions. An ordered whole list keeps its delta up to a remainder of a third, because the delta's 2,169 and 1,019 ms
@@ -112,3 +114,19 @@ One rule now admits the height of every part, and a block returns the rate of an
 
 **What remains.** A draft that segments only match is not refunded, so such drafts have 640 MiB per minute. A large remainder with `prefix_count` starts its
 segments only when the request is complete, which can be later than a small draft is worth.
+
+**A late draft is still slower than none.** These single blocks have `block_interval_s = 0.6`, 60 nodes and disks of 500 MB/s, so the ledger appends everything in the last 0.6 s.
+
+| Drafted | `draft=ID` | A whole, reordered list |
+| --- | --- | --- |
+| 0% | 2,378 | |
+| 30% | 3,025 | 2,546 |
+| 50% | 2,970 | 2,407 |
+| 95% | 2,513 | |
+| 50%, appended over 2.1 s | 2,051 | |
+
+With 95% appended just before the call, five blocks on 12 nodes took 3,311 to 3,477 ms, against 2,571 and 2,625 undrafted, and the version before took 3,031 to 4,377. At 30%, the segments continue
+the draft, but its large parts are not scheduled with them, and the copy and the write wait for the first. At 50%, the unsent appends prevent that, and the segments start 0.4 s late. Sending those appends
+as one more part took 3,106. The whole list's times show what would help: feeding a late draft and the upload into one list of segments. That costs the producer another copy and hash, and is not built.
+
+The refund of the rate has unit tests only. The scenarios rotate their producers, so none reached the limit.
