@@ -71,10 +71,4 @@ void BlockBody::visit_list(std::size_t begin, std::size_t end,
   }
 }
 
-PageBuffer allocate_list_range(std::size_t list_offset, std::size_t byte_count) {
-  const std::size_t page_offset = list_offset % PageBuffer::kPageBytes;
-  return PageBuffer::allocate_recycled(page_offset + byte_count)
-      .share_range(page_offset, byte_count);
-}
-
 }  // namespace blockrelay

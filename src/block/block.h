@@ -45,8 +45,9 @@ struct BlockBody {
   SharedArray<Hash> transaction_ids;
   std::vector<Hash> chunk_roots;
   std::shared_ptr<const ScatteredList> scattered_list;
-  /// Empty, or for each transaction 0 or a sequence number that it has had in the pool log.
-  SharedArray<std::uint64_t> log_sequences;
+  /// Empty, or for each transaction 0 or a sequence number that it has had in the pool log. Only
+  /// the body's one reference lookup accesses them, and it takes their memory.
+  mutable UninitializedVector<std::uint64_t> log_sequences;
 
   std::size_t get_transaction_count() const { return offsets.size() - 1; }
   std::size_t get_list_bytes() const { return offsets.back(); }
@@ -65,10 +66,6 @@ struct BlockBody {
   void visit_list(std::size_t begin, std::size_t end,
                   const std::function<void(ByteSpan)>& visit_part) const;
 };
-
-/// Returns recycled memory for a range of a list. It has the range's offset within a page, so that
-/// its whole pages can be written directly.
-PageBuffer allocate_list_range(std::size_t list_offset, std::size_t byte_count);
 
 /// Invariant: body matches the header's count, byte total and root.
 struct Block : SignedHeader {

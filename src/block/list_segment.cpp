@@ -20,6 +20,14 @@ SegmentExtent read_segment_extent(const Header& header) {
           list_offset, following_bytes};
 }
 
+PageBuffer allocate_segment_list(std::size_t list_offset, std::size_t byte_count) {
+  const std::size_t page_offset = list_offset % PageBuffer::kPageBytes;
+  // The short segments at both ends of a list reuse the buffers of the others.
+  const std::size_t min_bytes = byte_count >= kMinSegmentBytes / 2 ? kMaxSegmentBytes : 0;
+  return PageBuffer::allocate_recycled(std::max(min_bytes, page_offset + byte_count))
+      .share_range(page_offset, byte_count);
+}
+
 ListSegment cut_segment(BlockBody& body, std::size_t first_index,
                         std::span<const std::uint32_t> offsets, std::size_t list_bytes) {
   const std::size_t count = offsets.size() - 1;

@@ -44,6 +44,10 @@ struct ListSegment {
   SegmentPosition position;
 };
 
+/// Returns recycled memory for a segment's list. It has the segment's offset within a page, so that
+/// its whole pages can be written directly.
+PageBuffer allocate_segment_list(std::size_t list_offset, std::size_t byte_count);
+
 /// Returns the transactions of body from first_index on that offsets delimits.
 ListSegment cut_segment(BlockBody& body, std::size_t first_index,
                         std::span<const std::uint32_t> offsets, std::size_t list_bytes);

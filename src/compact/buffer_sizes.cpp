@@ -37,11 +37,9 @@ std::vector<std::size_t> estimate_buffer_sizes(BlockSize size, std::size_t pool_
   }
   // The parent is not cached. The block refers to the pool, and has copies only of its misses.
   const std::size_t capacity = SegmentGroup::get_id_capacity(size.transaction_count);
-  std::vector<std::size_t> sizes{capacity * sizeof(Hash), capacity * sizeof(void*),
-                                 capacity * sizeof(std::uint64_t)};
+  std::vector<std::size_t> sizes{capacity * sizeof(Hash), capacity * sizeof(void*)};
   sizes.insert(sizes.end(), size.list_bytes / kMaxSegmentBytes, kMaxSegmentBytes / 20);
   sizes.insert(sizes.end(), kConcurrentSegmentCount, kMaxSegmentBytes);
-  sizes.push_back(kMaxSegmentBytes / 2);
   std::ranges::copy(ShortIdIndex::estimate_buffer_sizes(pool_count), std::back_inserter(sizes));
   const std::vector<std::size_t> temporary_sizes = estimate_temporary_sizes(
       {kMaxSegmentBytes, size.transaction_count * kMaxSegmentBytes / size.list_bytes});

@@ -18,12 +18,11 @@ std::vector<std::shared_ptr<const void>> pin_arenas(const PoolSnapshot& pool,
 
 }  // namespace
 
-SharedArray<std::uint64_t> load_log_sequences(const PartialBlock& partial_block,
-                                              SharedArray<std::uint64_t> memory) {
+UninitializedVector<std::uint64_t> load_log_sequences(const PartialBlock& partial_block) {
   const PoolSnapshot& pool = partial_block.get_matched_pool();
   if (std::ranges::none_of(pool, &PoolSegment::log_states)) return {};
   const std::size_t count = partial_block.get_header().header.transaction_count;
-  memory.resize(count);
+  UninitializedVector<std::uint64_t> sequences(count);
   // The pass that waits for memory has no unpredictable branch.
   std::uint64_t no_state = 0;
   std::array<std::uint64_t*, kChunkTransactionCount> states;
@@ -37,14 +36,14 @@ SharedArray<std::uint64_t> load_log_sequences(const PartialBlock& partial_block,
       prefetch_line(states[index]);
     }
     for (std::size_t index = 0; index < batch_count; ++index)
-      memory[begin + index] = load_log_sequence(*states[index]);
+      sequences[begin + index] = load_log_sequence(*states[index]);
   }
-  return memory;
+  return sequences;
 }
 
-std::shared_ptr<Block> scatter_segment(const PartialBlock& partial_block, const BlockPtr& segment,
-                                       std::size_t max_pinned_bytes,
-                                       SharedArray<const std::uint8_t*> address_memory) {
+BlockPtr scatter_segment(const PartialBlock& partial_block, const BlockPtr& segment,
+                         std::size_t max_pinned_bytes,
+                         SharedArray<const std::uint8_t*> address_memory) {
   const BlockBody& body = segment->body;
   const std::size_t count = body.get_transaction_count();
   const auto list = std::make_shared<ScatteredList>();
@@ -88,7 +87,8 @@ std::shared_ptr<Block> scatter_segment(const PartialBlock& partial_block, const 
             {.offsets = body.offsets,
              .transaction_ids = body.transaction_ids.share_range(0, count),
              .chunk_roots = body.chunk_roots,
-             .scattered_list = list}});
+             .scattered_list = list,
+             .log_sequences = load_log_sequences(partial_block)}});
 }
 
 }  // namespace blockrelay

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "block/list_segment.h"
 #include "block/merkle.h"
 #include "compact/id_sample.h"
 #include "compact/match_checker.h"
@@ -39,7 +40,6 @@ class PartialBlockReconstructor final : public Reconstructor {
   void check_matches(const StepInput& input);
   void decode_body(StepInput& input, bool has_kept_all, StepResult& result);
   void check_completion(StepResult& result);
-  void finish_segment(const SegmentGroup& group, StepResult& result);
 
   SignedHeader signed_header_;
   /// Absent while only the sample has arrived.
@@ -84,7 +84,12 @@ StepResult PartialBlockReconstructor::run_step(StepInput input) {
   result.changes.verification.false_match_count += std::exchange(unreported_false_match_count_, 0);
   result.stream = stream_;
   check_completion(result);
-  if (result.block && input.segment.group) finish_segment(*input.segment.group, result);
+  if (const auto& group = input.segment.group; group && result.block) {
+    result.decoded_segment = result.block;
+    result.block = scatter_segment(*partial_block_, result.decoded_segment,
+                                   kMaxPinnedBytesFactor * group->get_list_bytes(),
+                                   std::move(segment_arrays_.addresses));
+  }
   return result;
 }
 
@@ -170,7 +175,7 @@ void PartialBlockReconstructor::decode_body(StepInput& input, bool has_kept_all,
   if (is_first_call) {
     const std::size_t list_bytes = signed_header_.header.get_list_bytes();
     body_decoder_.emplace(*partial_block_,
-                          group ? allocate_list_range(list_offset, list_bytes) : PageBuffer());
+                          group ? allocate_segment_list(list_offset, list_bytes) : PageBuffer());
   }
   body_decoder_->update_erasures();
   // A segment is written once it is verified.
@@ -203,15 +208,6 @@ void PartialBlockReconstructor::check_completion(StepResult& result) {
     if (body_decoder_) result.block = body_decoder_->finish_block();
     if (!result.block) result.block = gather_verified_block(*partial_block_);
   }
-}
-
-void PartialBlockReconstructor::finish_segment(const SegmentGroup& group, StepResult& result) {
-  const std::shared_ptr<Block> segment =
-      scatter_segment(*partial_block_, result.block, kMaxPinnedBytesFactor * group.get_list_bytes(),
-                      std::move(segment_arrays_.addresses));
-  segment->body.log_sequences =
-      load_log_sequences(*partial_block_, std::move(segment_arrays_.log_sequences));
-  result.decoded_segment = std::exchange(result.block, segment);
 }
 
 }  // namespace

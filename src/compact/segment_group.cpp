@@ -11,16 +11,14 @@ SegmentArrays SegmentGroup::share_arrays(std::size_t first_index, const Header& 
     const std::size_t capacity =
         std::min(get_id_capacity(count * list_bytes_ / segment_header.get_list_bytes()),
                  list_bytes_ / sizeof(Hash));
-    arrays_ = {SharedArray<Hash>(capacity), SharedArray<const std::uint8_t*>(capacity),
-               SharedArray<std::uint64_t>(capacity)};
+    arrays_ = {SharedArray<Hash>(capacity), SharedArray<const std::uint8_t*>(capacity)};
   }
   const auto next = id_range_ends_.lower_bound(end);
   if (end > arrays_.ids.size() ||
       (next != id_range_ends_.begin() && std::prev(next)->second > begin))
     return {};
   id_range_ends_.emplace(begin, end);
-  return {arrays_.ids.share_range(begin, count), arrays_.addresses.share_range(begin, count),
-          arrays_.log_sequences.share_range(begin, count)};
+  return {arrays_.ids.share_range(begin, count), arrays_.addresses.share_range(begin, count)};
 }
 
 std::shared_ptr<const ShortIdIndex> SegmentGroup::find_index(

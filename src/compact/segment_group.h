@@ -13,7 +13,6 @@ namespace blockrelay {
 struct SegmentArrays {
   SharedArray<Hash> ids;
   SharedArray<const std::uint8_t*> addresses;
-  SharedArray<std::uint64_t> log_sequences;
 };
 
 /// The segments fill the arrays of their block, and the pool is hashed once for all of them.

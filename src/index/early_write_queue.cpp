@@ -195,7 +195,7 @@ void EarlyWriteQueue::start_next_job() {
   auto run = [early_write = next_data->early_write, batch = std::move(next_data->batches.front()),
               data_offset = next_data->submitted_bytes](BlockStore&) {
     if (!batch.scattered_body) return early_write->append_bytes(batch.parts);
-    const PageBuffer list = allocate_list_range(data_offset, batch.byte_count);
+    const PageBuffer list = allocate_segment_list(data_offset, batch.byte_count);
     batch.scattered_body->copy_list(0, list.get_span());
     early_write->append_bytes(std::array{ByteSpan(list.get_span())});
   };

@@ -21,7 +21,7 @@ void ReferenceQueue::append_layout(BodyPointer layout) {
 
 void ReferenceQueue::finish_file(const BlockPtr& block, FinishHandler handle_finish) {
   if (transaction_count_ < block->header.transaction_count)
-    lookups_.push_back({{block, &block->body}, transaction_count_});
+    lookups_.push_back({{block, &block->body}, transaction_count_, /*is_matched=*/false});
   block_ = block;
   handle_finish_ = std::move(handle_finish);
   start_next_job();
@@ -50,7 +50,9 @@ void ReferenceQueue::start_lookup() {
   Lookup lookup = std::move(lookups_.front());
   lookups_.pop_front();
   const BlockBody& body = *lookup.body;
-  const std::size_t id_bytes = (body.get_transaction_count() - lookup.body_index) * sizeof(Hash);
+  // The match has supplied most sequence numbers of an appended body, at a third of the cost.
+  const std::size_t id_bytes = (body.get_transaction_count() - lookup.body_index) * sizeof(Hash) /
+                               (lookup.is_matched ? 3 : 1);
   const std::size_t list_bytes = body.offsets.back() - body.offsets[lookup.body_index];
   const auto byte_count = std::make_shared<std::size_t>();
   auto run = [lookup = std::move(lookup), byte_count](ReferenceWrite& write) {

@@ -37,6 +37,7 @@ class ReferenceQueue : public std::enable_shared_from_this<ReferenceQueue> {
   struct Lookup {
     BodyPointer body;
     std::size_t body_index = 0;
+    bool is_matched = true;
   };
 
   void start_next_job();

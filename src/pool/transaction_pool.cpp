@@ -102,9 +102,10 @@ class TransactionPool::State {
     return removed_count;
   }
 
-  /// Calls read_entry, on several threads, with the index of each key and its entry or null.
+  /// Calls read_entry, on several threads, with the index of each key and its entry or null. Sets
+  /// owner to a snapshot that has those entries.
   template <unsigned kFields, typename Key>
-  PoolSnapshot read_entries(std::span<const Key> keys, auto read_entry) {
+  void read_entries(std::span<const Key> keys, auto read_entry, PoolSnapshot* owner = nullptr) {
     const auto read_group = [&](std::size_t begin, std::size_t count) {
       const LocationGroup locations = prefetch_entries<kFields>(keys.subspan(begin, count));
       for (std::size_t index = begin; index < begin + count; ++index) {
@@ -123,7 +124,7 @@ class TransactionPool::State {
                       visit_groups(begin, std::min(keys.size(), begin + kLookupTaskSize),
                                    read_group);
                     });
-    return get_snapshot();
+    if (owner != nullptr) *owner = get_snapshot();
   }
 
   LogBatch assign_log_sequences(std::uint64_t first_sequence, std::size_t max_list_bytes) {
@@ -434,11 +435,15 @@ PoolSnapshot TransactionPool::find_transactions(std::span<const PoolHandle> hand
                                                 std::span<ByteSpan> transactions,
                                                 std::span<Hash> ids) const {
   BLOCKRELAY_CHECK(transactions.size() == handles.size() && ids.size() == handles.size());
-  return state_->read_entries<PoolArena::kBoundaryField>(
-      handles, [&](std::size_t index, const PoolArena* arena, std::uint32_t entry_index) {
+  PoolSnapshot owner;
+  state_->read_entries<PoolArena::kBoundaryField>(
+      handles,
+      [&](std::size_t index, const PoolArena* arena, std::uint32_t entry_index) {
         transactions[index] = arena != nullptr ? arena->get_transaction(entry_index) : ByteSpan();
         if (arena != nullptr) ids[index] = arena->get_id(entry_index);
-      });
+      },
+      &owner);
+  return owner;
 }
 
 void TransactionPool::find_handles(std::span<const Hash> ids, std::span<PoolHandle> handles) const {
@@ -456,8 +461,9 @@ LogBatch TransactionPool::assign_log_sequences(std::uint64_t first_sequence,
 
 void TransactionPool::find_log_sequences(std::span<const Hash> ids,
                                          std::span<std::uint64_t> sequences) const {
-  /// Bounds the time for which the ledger's requests wait.
-  constexpr std::size_t kMaxBatchCount = 1 << 18;
+  // A batch this short runs on one thread. A producer's lookup would otherwise take the cores from
+  // its manifest, although only the manifest delays the other nodes.
+  constexpr std::size_t kMaxBatchCount = kLookupTaskSize;
   BLOCKRELAY_CHECK(sequences.size() == ids.size());
   for (std::size_t begin = 0; begin < ids.size(); begin += kMaxBatchCount) {
     state_->read_entries<PoolArena::kLogField>(

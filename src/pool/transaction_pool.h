@@ -86,7 +86,7 @@ class TransactionPool {
   /// Numbers the oldest transactions that have no number, from first_sequence on. Their list has
   /// at most max_list_bytes, or one transaction.
   LogBatch assign_log_sequences(std::uint64_t first_sequence, std::size_t max_list_bytes);
-  /// Sets sequences[i] to the number of ids[i], or to zero. Uses several cores.
+  /// Sets sequences[i] to the number of ids[i], or to zero.
   void find_log_sequences(std::span<const Hash> ids, std::span<std::uint64_t> sequences) const;
   void clear_log_sequences();
   /// Adds transactions from the log, numbered from first_sequence on unless that is zero. Until the

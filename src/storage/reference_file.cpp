@@ -158,12 +158,12 @@ ReferenceRange find_reference_range(const TransactionPool& pool, const PoolLogLe
   ReferenceRange range{.body = std::move(body),
                        .body_index = body_index,
                        .base = std::max(lease.first_sequence - 1, oldest_encodable_base)};
-  range.references.resize(ids.size());
-  if (const std::span known = range.body->log_sequences; known.empty()) {
-    pool.find_log_sequences(ids, range.references);
-  } else {
-    std::copy_n(known.data() + body_index, ids.size(), range.references.data());
+  if (body_index == 0 && !range.body->log_sequences.empty()) {
+    range.references = std::exchange(range.body->log_sequences, {});
     find_unknown_sequences(pool, ids, range.references);
+  } else {
+    range.references.resize(ids.size());
+    pool.find_log_sequences(ids, range.references);
   }
   for (std::size_t index = 0; index < ids.size(); ++index) {
     std::uint64_t& value = range.references[index];

@@ -30,7 +30,7 @@ JobCost get_gfni_job_cost(JobKind kind) {
     case JobKind::kWriteExtents:  // The serial part copies the bytes and computes their checksums.
       return {.serial_ms_per_mb = 0.38, .disk_fixed_ms = 2.8, .disk_write_equivalent = 1};
     case JobKind::kFindReferences:  // 83 ns per transaction.
-      return {.serial_ms_per_mb = 0.4, .parallel_ms_per_mb = 2.2};
+      return {.serial_ms_per_mb = 2.6};
     case JobKind::kReadBlock:
       return {.serial_ms_per_mb = 1.1, .disk_fixed_ms = 0.1, .disk_write_equivalent = 0.5};
     case JobKind::kUpdateIndex:

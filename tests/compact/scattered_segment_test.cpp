@@ -104,7 +104,7 @@ TEST_F(ScatteredSegment, FalseMatchSuppliesNeitherItsBytesNorItsLogSequence) {
       receive_segment(pool.get_snapshot(), forge_manifest(*block, forged_transactions));
   // The search for the false match also discards a few correct ones.
   EXPECT_GT(count_transactions_in_pool(segment), 9'400U);
-  const SharedArray<std::uint64_t>& sequences = segment->body.log_sequences;
+  const auto& sequences = segment->body.log_sequences;
   std::vector<std::uint64_t> expected(transactions.size());
   pool.find_log_sequences(block->body.transaction_ids, expected);
   EXPECT_LT(std::ranges::count(sequences, 0), 600);
