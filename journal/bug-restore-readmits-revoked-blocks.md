@@ -1,4 +1,6 @@
-# An index restore brought back a revoked key's rejected blocks (partly open)
+# An index restore brought back a revoked key's rejected blocks
+
+**Closed by [the commit log](storage-5.md#the-commit-log).** The rest of this page describes format 4.
 
 **Found by** an independent test of [the fix for a restored rejection](bug-restored-rejection-across-gap.md), which caused it.
 

@@ -1,5 +1,7 @@
 # Start-up holds an uncommitted block of a revoked producer
 
+**Closed by [the commit log](storage-5.md#the-commit-log).** The rest of this page describes format 4.
+
 - **Status:** Open. Two fixes were tried and reverted, because they hid or deleted confirmed blocks.
 - **Found by:** An independent test of storage.
 - **Symptom:** A block file is written while commits fail. Its producer is revoked and the node is killed. The next start holds the block. Another test showed it with slow syncs and SIGTERM, without a failure.

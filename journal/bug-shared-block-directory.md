@@ -1,5 +1,7 @@
 # A copy of a data directory pruned the original's blocks
 
+**Closed by [the commit log](storage-5.md#the-commit-log).** The rest of this page describes format 4.
+
 - **Found by:** An independent test of the operator's procedures.
 - **Symptom:** With `blocks/` as a link, the documented `cp -a` backup had no blocks, and a node on
   the copy deleted the original's files.

@@ -1,4 +1,6 @@
-# An upgrade reverts an extension that got 503 (open)
+# An upgrade reverts an extension that got 503
+
+**Closed by [the commit log](storage-5.md#the-commit-log).** The rest of this page describes format 4.
 
 - **Found by:** An independent test of upgrades, as a regression of the fix for revocations in a restored index.
 - **Symptom:** On a full disk, version 0.4.0 extends a key's range and answers "the producer set applies, but its limits would not survive a wipe; set it again". The request is not repeated. After the upgrade, the key has its former range, and the node refuses its blocks.

@@ -1,23 +1,14 @@
 # Storage format 5
 
-**Status: the pool log and the header tree are built, the commit log is not.** `docs/storage.md` describes what is built.
-There are no migrations between unreleased forms of this format.
+`docs/storage.md` describes the result. There are no migrations between unreleased forms of this format.
 
 ## Problem
 
 - A 320 MB block needs 2.6 s on a 125 MB/s disk, although the node has had 95% of its bytes for a minute. A pool log cut the save from about 2,000 ms to 190 to 420.
-- Decisions live in `index.sqlite`, the undo files and `producer-limits`, and start-up guesses which is newer. Five known issues and 44 fixed bugs come from that.
+- In format 4, decisions live in `index.sqlite`, the undo files and `producer-limits`, and start-up guesses which is newer. Five known issues and 44 fixed bugs come from that.
 - Pruning deletes headers, so ancestry cannot always be decided.
 
-## Files
-
-| Path | Contents | If it is lost |
-| --- | --- | --- |
-| `blocks/GENERATION.commits` | The commit log, the only record of what is held and decided | The start fails, and names the remedy |
-| `blocks/BLOCK_ID.block`, `blocks/N.incoming` | Unchanged | The block is damaged, and is fetched again |
-| `blocks/BLOCK_ID.references` | A held block whose block file is not written yet | The same |
-| `pool/SEQUENCE.log` | The pool log | The same, for the blocks that refer to it |
-| `index.sqlite` | A cache of the commit log, and what peers can supply again: pending headers, cursors, addresses | It is rebuilt, with the same event IDs |
+## Frames
 
 Integers are little-endian. Both logs consist of **frames**, and share one reader and writer:
 
@@ -57,38 +48,69 @@ last one's misses follow the verification: 1.4 MB, or 11 ms at 125 MB/s. Kind 3 
 
 ## The commit log
 
-A frame of `blockrelay/commits/v1` is one atomic commit: the u64 sequence number of the latest event after it, then records of a type byte, a varint length and fields.
+A frame of `blockrelay/commits/v1` is a u64 commit ID and rows of the index:
 
-| Type | Record | Fields |
+```text
+u8 table, varint rowid, u8 is_present, then for each column: u8 SQLite type, varint integer or size, bytes
+```
+
+SQLite's update hook names the rows that a transaction has changed. They are written and synced, and only then does the index commit, with the commit's ID and no sync.
+The log begins with a snapshot in the same format, of which only the last frame has an ID. A start replays the commits after the index's, or rebuilds the index if that commit is not in the log.
+
+| Question | Chosen | Rejected, and why |
 | --- | --- | --- |
-| 1 | Chain | Chain ID |
-| 2 | Epoch | The u64 that event IDs carry from here on |
-| 3 | Header | A signed header. It precedes every record that names it or a descendant. |
-| 4 | Event | Type and block ID. A `held` event also names the `.incoming` file, whose rename may be lost. |
-| 5 | Head | Head ID, and optionally the finalized ID |
-| 6, 7 | Rejection, its undo | Block ID |
-| 8 | Prune | `below_height`; a lower one is an undo |
-| 9 | Checkpoint | Height and ID |
-| 10, 11 | Producers, a change of them | Entries with height ranges; added entries and removed keys. Revocations are kept. |
-| 12 | Snapshot | A table's number and rows: blocks with their states and marks, events, epochs, the held log, decisions |
+| What a record is | A row | Twelve logical records, the first design: each needs a writer and a parser, the snapshot needs rows anyway, and a later change of a decision rule would change what an old log means. SQLite's session extension: optional in its builds, and four tables have no primary key. |
+| Compaction | In steps of 512 KiB, with each commit written to both files. Rows are idempotent, so that needs no consistent read. | At once: the snapshot of a million blocks has about 450 MB, for which saves would wait. A thread: the simulator runs the store without one. |
+| The index after a crash | A write-ahead log without syncs, the integrity check, and a replay | A rebuild after every unclean stop deletes most of `IndexFiles`, but needs the index's size in free space on a full btrfs, and over twice the start's time. |
+| The order of two histories | Commit IDs start from the clock, plus a random gap | Offsets or counters repeat after a restore, so an index of the abandoned history would look current. |
+| A damaged log, or one older than the index | The start fails, and `recover` continues from the later one | Doing that unasked is the guess that this format removes: the operator may have meant to restore, and the index may lack the last commits. |
+| A block file without a record | It stays until a new prune covers it | Deleting it, the first design, loses the only copy after a backup is copied over newer blocks. |
+| The file's name | Random | With a fixed one, `cp other/blocks/* blocks/` overwrites the node's decisions. |
+| Cursors and addresses | In the log too | In the index only: no sync, but a second kind of transaction and of table. |
+| Revocations after a wipe | The whole set stays | Limits on the configured keys need a record of every former key. |
+| A change of the producers | Appended to the set's record, which is replaced at twice the set's size | A row per key needs an index, and a `PUT` would log each row. |
 
-- A write is checked against the index, synced in the log, and then applied to the index, which stores the log's ID and offset in the same transaction and needs no sync.
-- A start replays the frames after that offset, through the code that applied them, and checks each frame's sequence number. An index of another log, or none, is rebuilt.
-  A restored index is therefore merely old, and cannot undo a decision.
-- A block file without a `held` record is never held, and is deleted. Use `import` to add blocks.
-- An invalid last frame is a torn write. An invalid frame before a valid one, or before the index's offset, is damage; the node then writes a new generation from an index
-  that has passed it, and otherwise refuses to start.
-- When the log exceeds twice its snapshot plus 16 MiB, the node writes a snapshot as the next generation, syncs and renames it, and deletes the old one.
-- The log is preallocated, so that a decision succeeds on a full disk. `blockrelay wipe` starts a generation with only the producers, so revocations survive it.
-
-## The index
-
-The header tree is [built](header-tree.md), as the table `headers`. Every connected header has a row, held or not, with its position in the header log and whether it
-is rejected. Pruning keeps the signed header, which costs about 330 B per block. `refused_blocks` has merged into it. The producer set still needs a table.
+A row of the log names the data directory, which replaces `owner`. An index without a log replaces `blocks-mount`.
 
 ## Migration
 
-Formats 1 to 3 are first upgraded to 4, and format 4's recovery runs once, in a module that nothing else uses. Its result is written as the snapshot of generation 1, whose rename
-is the commit point; an earlier interruption leaves a valid format 4. The version in the index is raised before any later write. The undo files, `owner` and `producer-limits` are then deleted.
+One transaction upgrades the index and writes the snapshot, so a lack of space leaves format 4. Its commit makes the directory format 5, and the snapshot's rename follows; a start
+between the two writes the snapshot again. A record in it asks for the adoption of unindexed files, as `recover` does, and is cleared after the old files are deleted.
+
+Format 4's undo of a restored index's decisions was not kept for the migration: it is the cause of the reversed rejections. Such an index keeps its decisions, and the files that contradict
+them stay unheld. `producer-limits` narrows the set only if the index has the digest of another version of that file, which 0.4.0 never wrote.
 
 Blocks that an earlier release pruned keep their ID, parent and height without a header, and count as connected. Blocks that it held without a connection stay held.
+
+## Results
+
+"Before" is the format without the commit log. Both ran on four cores and an ext4 disk that other work shared. `storage_bench` has all but the producers' rows.
+
+| Measurement | Before | After |
+| --- | --- | --- |
+| Syncs of a save | 2 | 2 |
+| A save of one transaction, mean of 1,000, 5 alternating runs | 2.1 to 8.7 ms, median 5.8 | 2.8 to 8.5 ms, median 4.9 |
+| The same in 3 earlier runs | 6.5 to 10.8 ms | **7.8 to 10.1 ms** |
+| `PATCH /v1/producers` of one key in a million, 5 calls | 3.3 to 4.6 s | 0.20 to 0.30 s |
+| A start with those keys, 1 run | 12.7 s | 5.7 s |
+| A start with 100,000 held blocks, 1 run | 1.4 s | **1.7 s** |
+| The same without an index | Reads every block, and loses event IDs and decisions | 4.0 s |
+| Rejecting 10,000 blocks | 208 ms | **234 ms** |
+| 200 commits during a compaction of 100,000 blocks: mean; slowest | | 9 ms; 222 ms |
+| Syncs of a prune of up to 32 blocks, by reading | 2 | **4** |
+
+The code did not shrink. The log, its recovery, the two commands and the migration are as long as the undo files, the binding and the guesses were, because the index still needs its
+preallocation, and `recover` needs the adoption of files.
+
+## Wrong guesses
+
+- **A start that deletes no block file at all.** A power loss then brought back the files of a confirmed prune, and nothing removed them. Each batch now records its IDs, and the next one
+  clears them after a sync of the directory. An older log lists only the removals that were in progress when it was copied.
+- **Zeroing the log's preallocated space,** so that a sync needs no commit of ext4's journal. Five runs gave 2.1 to 6.9 ms per save against 2.8 to 8.5, which is within the noise, for
+  2 MiB of writes on each new node.
+
+## What remains
+
+- Damage to the log's last frame looks like a torn write if the index is lost too. That commit is then lost.
+- A compaction reads the index, so it would copy a changed bit that SQLite's check cannot see. Only headers are verified when they are read.
+- A restore of the whole directory has the backup's decisions. No file could know the later ones.

@@ -130,6 +130,30 @@ void start_large_store(benchmark::State& state) {
   }
 }
 
+void rebuild_large_index(benchmark::State& state) {
+  const DiskStoreOptions options = get_large_store_options();
+  for (auto _ : state) {
+    IndexFiles::remove_files(get_posix_file_system(), options.data_directory + "/index.sqlite");
+    if (DiskBlockStore(options).get_totals().held_count != kLargeStoreBlockCount)
+      state.SkipWithError("the block count is wrong");
+  }
+}
+
+/// The large store's log is due for a compaction. Reports the slowest commit as max_ms.
+void commit_during_compaction(benchmark::State& state) {
+  const TemporaryDirectory directory;
+  fill_large_store(directory.get_path());
+  DiskBlockStore store(make_store_options(directory.get_path()));
+  std::chrono::duration<double, std::milli> max_duration{};
+  for (auto _ : state) {
+    const auto start_time = std::chrono::steady_clock::now();
+    store.write_record("name", Bytes{1});
+    max_duration = std::max<decltype(max_duration)>(max_duration,
+                                                    std::chrono::steady_clock::now() - start_time);
+  }
+  state.counters["max_ms"] = max_duration.count();
+}
+
 void replay_events(benchmark::State& state) {
   DiskBlockStore store(get_large_store_options());
   std::size_t event_count = 0;
@@ -162,6 +186,7 @@ BENCHMARK(save_blocks)
     ->Iterations(16)
     ->MeasureProcessCPUTime()
     ->Unit(benchmark::kMillisecond);
+BENCHMARK(save_blocks)->Args({1, 0})->Iterations(1'000)->Unit(benchmark::kMillisecond);
 BENCHMARK(read_transaction_list)
     ->DenseRange(0, 1)
     ->MeasureProcessCPUTime()
@@ -172,6 +197,8 @@ BENCHMARK(read_and_hash_block)
     ->Unit(benchmark::kMillisecond);
 BENCHMARK(read_random_chunk)->DenseRange(0, 1)->Unit(benchmark::kMicrosecond);
 BENCHMARK(start_large_store)->Unit(benchmark::kMillisecond);
+BENCHMARK(rebuild_large_index)->Unit(benchmark::kMillisecond);
+BENCHMARK(commit_during_compaction)->Iterations(200)->Unit(benchmark::kMillisecond);
 BENCHMARK(replay_events)->Unit(benchmark::kMillisecond);
 
 }  // namespace

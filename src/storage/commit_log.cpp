@@ -84,7 +84,7 @@ void CommitLog::write_commit(std::uint64_t commit_id, ByteSpan rows, bool may_us
   const std::uint64_t end = writer_.get_offset() + get_frame_bytes(sizeof(commit_id) + rows.size());
   if (end + (may_use_spare_space ? 0 : kSpareCommitBytes) > allocated_bytes_)
     extend_file(end + (may_use_spare_space ? 0 : kSpareCommitBytes + kCommitLogExtensionBytes));
-  unconfirmed_end_.emplace();  // A failed write may have taken effect.
+  unconfirmed_end_ = End{};  // A failed write may have taken effect.
   unconfirmed_end_ = write_frame(*file_, writer_, commit_id, rows);
   file_->sync_data();
 }

@@ -69,6 +69,9 @@ void IndexFiles::remove_files(FileSystem& file_system, const std::string& path) 
 }
 
 void IndexFiles::finish_start_up() {
+  // After an upgrade or a rebuild, the first commit would otherwise wait for this.
+  if (log_file_->get_size() > kLogBytes)
+    try_storage_operation([&] { database_.run_script("PRAGMA wal_checkpoint(TRUNCATE)"); });
   // Without spills, the log starts with the database header, which has the commit count. The size
   // limit shrinks the log after a large transaction.
   database_.run_script(fmt::format("PRAGMA synchronous = NORMAL; PRAGMA cache_size = -512;"

@@ -5,6 +5,7 @@
 #include "storage/index_rows.h"
 #include "storage/index_schema.h"
 #include "storage/index_writer.h"
+#include "storage/unreadable_data_error.h"
 
 namespace blockrelay {
 namespace {
@@ -12,6 +13,9 @@ namespace {
 /// A start skips a random number of commit IDs below this, in case the clock has gone back.
 constexpr std::uint64_t kMaxCommitIdGap = 1 << 20;
 constexpr std::size_t kSnapshotFrameBytes = 1 << 20;
+constexpr std::string_view kLogRepairAdvice =
+    "check the disk and restart first; if it persists, move that file away and run `blockrelay "
+    "recover`";
 
 /// Creates the directory if necessary.
 std::shared_ptr<void> lock_directory(FileSystem& file_system, const std::string& path,
@@ -36,8 +40,10 @@ IndexWriter::IndexWriter(const DiskStoreOptions& options, FileSystem& file_syste
   try {
     run_with_reserve([&] { open_index(repairs_log); });
   } catch (const InputError& error) {
-    throw StorageError(fmt::format("commit log {} is malformed: {}; restore it, or move it away",
-                                   quote_text(log_.get_path()), error.what()));
+    throw StorageError(fmt::format("commit log {} is malformed: {}; {}",
+                                   quote_text(log_.get_path()), error.what(), kLogRepairAdvice));
+  } catch (const UnreadableDataError& error) {
+    throw StorageError(fmt::format("{}; {}", error.what(), kLogRepairAdvice));
   }
   index_->finish_start_up();
   load_totals();
@@ -79,6 +85,8 @@ void IndexWriter::open_index(bool repairs_log) {
                                 read_index_record(get_database(), kOwnerRecord));
   }
   if (!is_intact || index_commit_id > log_commit_id) create_log();
+  // The first save must not wait for the sync of a directory.
+  log_.discard_unconfirmed_commit();
   file_system_.sync_directory(options_.data_directory);
 }
 

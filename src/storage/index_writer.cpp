@@ -129,7 +129,7 @@ void IndexWriter::commit_rows(UpdateKind kind, const std::function<void()>& body
   }
   if (rows.empty()) return;
   log_.confirm_commit();
-  if (try_storage_operation([&] { continue_compaction(std::move(rows)); })) return;
+  if (try_storage_operation([&] { continue_compaction(kind, std::move(rows)); })) return;
   compaction_position_.reset();
   next_compaction_commit_id_ = next_commit_id_ + kCompactionRetryCommitCount;
   try_storage_operation([&] { log_.discard_snapshot(); });
@@ -137,18 +137,21 @@ void IndexWriter::commit_rows(UpdateKind kind, const std::function<void()>& body
 
 // The successor gets each row when its turn comes and at each later change, so its last version of
 // each row is current. A step exceeds its commit, so the compaction ends.
-void IndexWriter::continue_compaction(Bytes committed_rows) {
+void IndexWriter::continue_compaction(UpdateKind kind, Bytes committed_rows) {
+  const std::uint64_t margin_bytes = options_.compaction_margin_bytes;
+  if (kind == UpdateKind::kSave && !log_.needs_compaction(2 * margin_bytes)) {
+    if (compaction_position_) log_.write_snapshot_frame(/*commit_id=*/0, committed_rows);
+    return;
+  }
   if (!compaction_position_) {
-    if (next_commit_id_ < next_compaction_commit_id_ ||
-        !log_.needs_compaction(options_.compaction_margin_bytes)) {
+    if (next_commit_id_ < next_compaction_commit_id_ || !log_.needs_compaction(margin_bytes))
       return;
-    }
     log_.discard_snapshot();
     compaction_position_.emplace();
     committed_rows.clear();
   }
   const std::size_t step_bytes =
-      options_.compaction_margin_bytes / kCompactionStepsPerMargin + 2 * committed_rows.size();
+      margin_bytes / kCompactionStepsPerMargin + 2 * committed_rows.size();
   if (append_table_rows(get_database(), *compaction_position_, step_bytes, committed_rows))
     return log_.write_snapshot_frame(/*commit_id=*/0, committed_rows);
   compaction_position_.reset();

@@ -18,7 +18,7 @@ namespace blockrelay {
 class IndexWriter {
  public:
   enum class UpdateKind {
-    /// A block's kHeld event waits for it, so it avoids checkpoints.
+    /// A block's kHeld event waits for it, so it avoids checkpoints and compaction.
     kSave,
     kRecord,
     /// May use the spare space, so it works on a full disk.
@@ -64,7 +64,7 @@ class IndexWriter {
   void run_transaction(UpdateKind kind, const std::function<void()>& body);
   void commit_rows(UpdateKind kind, const std::function<void()>& body);
   /// Copies the next rows to the log's successor, after those of the latest commit.
-  void continue_compaction(Bytes committed_rows);
+  void continue_compaction(UpdateKind kind, Bytes committed_rows);
 
   FileSystem& file_system_;
   const DiskStoreOptions options_;

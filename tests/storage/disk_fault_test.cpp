@@ -37,6 +37,13 @@ class CheckedStore {
     store.emplace(options, disk);
   }
 
+  Bytes read_first_log_frame() {
+    Bytes frame(get_frame_bytes(0));
+    disk.open_file(CommitLog(disk, "/data/blocks", 0).get_path(), OpenMode::kRead)
+        ->read_bytes(0, frame);
+    return frame;
+  }
+
   void restart_host(bool loses_power) {
     loses_power ? disk.lose_power() : disk.crash_process();
     store.reset();
@@ -117,7 +124,10 @@ class CheckedStore {
 void test_each_operation(std::size_t seed_count,
                          const std::function<void(CheckedStore&, std::uint64_t)>& run_case) {
   CheckedStore reference(0);
+  reference.open_store();
+  const Bytes first_frame = reference.read_first_log_frame();
   ASSERT_TRUE(reference.run_workload());
+  ASSERT_NE(reference.read_first_log_frame(), first_frame) << "the workload had no compaction";
   reference.store.reset();
   for (const std::uint64_t seed : get_test_seeds(seed_count)) {
     for (std::uint64_t index = 0; index < reference.disk.get_operation_count(); ++index) {
@@ -239,9 +249,12 @@ TEST(DiskFault, FullDiskAllowsReadsRestartAndPruning) {
   }
 }
 
-TEST(SimulatedDisk, SaveTakesTwoSyncs) {
+TEST(SimulatedDisk, SaveTakesTwoSyncsEvenAfterARestartWithACompactionDue) {
   MemoryFileSystem disk(1);
-  DiskBlockStore store(make_store_options(), disk);
+  DiskStoreOptions options = make_store_options();
+  options.compaction_margin_bytes = 64 << 10;
+  DiskBlockStore(options, disk).write_record("name", Bytes(options.compaction_margin_bytes));
+  DiskBlockStore store(options, disk);
   const std::uint64_t initial_sync_count = disk.get_sync_count();
   for (const BlockPtr& block : make_chain(10, 5)) save_block(store, block);
   EXPECT_EQ(disk.get_sync_count() - initial_sync_count, 20U);

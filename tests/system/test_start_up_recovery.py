@@ -89,7 +89,7 @@ def test_read_error_of_the_commit_log_is_no_evidence_of_its_end(node):
     events = node.read_events(6)
     node.stop()
     delete_index(node)
-    with pytest.raises(AssertionError, match="commits.*Input/output error"):
+    with pytest.raises(AssertionError, match="commits.*Input/output error.*blockrelay recover"):
         start_with_errors(node, get_commit_log(node), "pread64", "error=EIO:when=9+")
     node.start()
     assert node.read_events(6) == events

@@ -2,13 +2,20 @@
 
 import os
 import shutil
+import signal
 import subprocess
 
 import pytest
 
 from block_format import CHAIN, CHAIN_ID, encode_list, make_transactions
-from disk_faults import back_up_index, get_start_error, restart_with_index, restore_index
-from ledger_requests import read_block, reject_block
+from disk_faults import (
+    back_up_index,
+    delete_index,
+    get_start_error,
+    restart_with_index,
+    restore_index,
+)
+from ledger_requests import prune_blocks, read_block, reject_block, set_head
 from node_process import PROGRAM, TIMEOUT_S
 from test_producer_limits import OTHER_KEY, set_producers
 
@@ -143,3 +150,32 @@ def test_index_of_the_previous_release_reverses_no_decision(start_node):
     node.launcher = (PROGRAM,)
     node.start()
     assert read_block(node, first_id).status == 410
+
+
+def test_pruned_node_with_a_checkpoint_keeps_its_state(start_node, producer_key):
+    producer = start_node()
+    chain = producer.publish_chain(7)
+    node = start_node(producer, launcher=(PREVIOUS_PROGRAM,), checkpoint=f"2:{chain[1]}")
+    node.wait_for_status(tip_id=chain[-1])
+    producer.stop()
+    set_head(node, chain[5], chain[4]).get_json()
+    reject_block(node, chain[6]).get_json()
+    prune_blocks(node, 4).get_json()
+    set_producers(node, {"key": producer_key.public_key, "last_height": 9})
+
+    def read_state():
+        status = node.get_status()
+        keys = ("tip_id", "head_id", "finalized_id", "prune_height", "held_block_count")
+        events = [(event["id"], event["event"]) for event in node.read_events(6)]
+        statuses = [read_block(node, block_id).status for block_id in chain[2:]]
+        return [status[key] for key in keys], events, statuses, node.get_json("/v1/producers")
+
+    expected_state = read_state()
+    node.launcher = (PROGRAM,)
+    del node.options["checkpoint"]
+    for has_index in True, False:
+        node.stop(signal.SIGKILL)
+        if not has_index:
+            delete_index(node)
+        node.start()
+        assert read_state() == expected_state
