@@ -1,5 +1,7 @@
 #include "transport/congestion_control.h"
 
+#include <utility>
+
 namespace blockrelay {
 
 CongestionControl::CongestionControl(std::optional<double> max_rate, const HostLoad& host_load)
@@ -65,7 +67,8 @@ void CongestionControl::add_sent_packet(LinkId link_id, SentPacket& packet, Dura
 
 void CongestionControl::start_block(TimePoint now) {
   controller_.start_block(now);
-  monitor_.discard_intervals();
+  // Segments and chains start blocks faster than any feedback arrives.
+  if (now > std::exchange(block_start_time_, now) + kFeedbackTimeout) monitor_.discard_intervals();
 }
 
 void CongestionControl::add_received_packet(TimePoint now, LinkId link_id,

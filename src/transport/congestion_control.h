@@ -101,6 +101,7 @@ class CongestionControl {
   /// The links whose latest acknowledgement had a grant.
   LinkSet granted_links_;
   int loss_countdown_ = kLossHistoryPackets / 10;
+  TimePoint block_start_time_ = kDistantPast;
   Pacer pacer_;
   RateController controller_;
   UplinkMonitor monitor_;

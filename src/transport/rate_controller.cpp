@@ -18,11 +18,6 @@ constexpr Duration kYieldTime = 700ms;
 constexpr Duration kSharingTime = 20s;
 /// The keepalives between bursts would have revealed more random loss than this.
 constexpr double kMaxHiddenLossShare = 0.03;
-/// Together these show a full queue whose drops hit too few links to count as an overflow.
-constexpr Duration kMinFullQueueDelay = 30ms;
-constexpr double kMinFullQueueLossShare = 0.05;
-/// An undetected TCP flow can make a block's delivery rate appear as 0.
-constexpr double kMinDeliveryShare = 0.2;
 
 /// Returns the weight of sample in a moving average over time_constant.
 double get_weight(const UplinkSample& sample, Duration time_constant) {
@@ -43,10 +38,6 @@ void RateController::set_capacity(const Capacity& capacity) {
     if (burst_.state == State::kSharing) shared_queue_end_time_ = kDistantPast;
     burst_ = {.state = std::min(burst_.state, State::kFollowing)};
     delivery_ = {};
-    // A probe beside other traffic may show a part of it.
-    initial_rate_.share = capacity.rate > capacity_.rate
-                              ? 1
-                              : std::min(1.0, initial_rate_.share * capacity_.rate / capacity.rate);
   }
   capacity_ = capacity;
   burst_.share_at_probe = burst_.available_share;
@@ -55,15 +46,27 @@ void RateController::set_capacity(const Capacity& capacity) {
 }
 
 void RateController::finish_burst(TimePoint now) {
-  if (now >= initial_rate_.expiry_time) initial_rate_ = {};
-  if (now >= delivery_.expiry_time) delivery_ = {};
-  const double share = initial_rate_.share;
+  delivery_.start_burst(now);
+  const double share = std::max(delivery_.get_share(), kFairShare);
   // The node is idle between the start of a block and its first symbol.
   burst_ = {.available_share = share,
             .initial_share = share,
             .is_block = burst_.is_block && burst_.sent_bytes == 0,
             .share_at_probe = share,
-            .gain = std::max(initial_rate_.gain, 1 + kMinExcessShare)};
+            .gain = 1 + kMinExcessShare};
+  if (is_beside_constant_flow(now)) follow_delivery_estimate();
+}
+
+bool RateController::is_beside_constant_flow(TimePoint now) const {
+  return delivery_.has_constant_flow() && burst_.state <= State::kFollowing &&
+         !is_queue_shared(now);
+}
+
+void RateController::follow_delivery_estimate() {
+  burst_.available_share = burst_.initial_share = burst_.share_at_probe = delivery_.get_share();
+  burst_.gain = std::min(delivery_.get_gain(), (1 + kMinExcessShare) / burst_.available_share);
+  // A loss that this rate ends is no sign of a TCP flow.
+  burst_.max_lost_share = 0;
 }
 
 void RateController::start_block(TimePoint now) {
@@ -102,7 +105,12 @@ void RateController::handle_sample(TimePoint now, const UplinkSample& sample) {
   const bool is_overloaded =
       sample.loss.is_overflow ||
       (has_queue && sample.queue_growth > tolerance + kRateTolerance * sample.duration);
-  update_delivery_estimate(now, sample, is_overloaded);
+  // TCP yields to a block, so what it leaves now says nothing about the next one.
+  if (burst_.is_block && sample.duration > 0s && sample.covers_most_links &&
+      !is_queue_shared(now) && burst_.state <= State::kFollowing)
+    delivery_.add_sample(now, sample, capacity_.rate);
+  const bool follows_estimate = burst_.is_block && is_beside_constant_flow(now);
+  if (follows_estimate) follow_delivery_estimate();
   if (!sample.loss.is_overflow && (has_stalled || (!is_large && sample.duration > 0s))) {
     return burst_.uncongested_time.reset();
   }
@@ -112,11 +120,10 @@ void RateController::handle_sample(TimePoint now, const UplinkSample& sample) {
   burst_.sampled_links = sample.loaded_links;
   burst_.unsampled_links &= ~sample.loaded_links;
   burst_.lost_share.add_sample(sample.loss.share);
-  if (burst_.state < State::kSharing) {
+  if (burst_.state < State::kSharing && !follows_estimate) {
     has_queue || is_overloaded ? reduce_rate(now, sample, is_overloaded)
                                : raise_rate(now, sample, tolerance);
   }
-  update_initial_rate(now, sample, is_overloaded);
   burst_.state = select_state(now, sample, has_queue);
   if (burst_.state >= State::kSharing) {
     burst_.available_share = kFairShare;
@@ -126,56 +133,13 @@ void RateController::handle_sample(TimePoint now, const UplinkSample& sample) {
                   burst_.available_share < (1 - kRateTolerance) * burst_.share_at_probe;
 }
 
-double RateController::compute_delivered_share(const UplinkSample& sample,
-                                               double lost_share) const {
-  // The queue has grown by what the uplink has neither delivered nor dropped.
-  return sample.send_rate / capacity_.rate * (1 - lost_share) -
-         to_seconds(sample.queue_growth) / to_seconds(sample.duration);
-}
-
-void RateController::update_delivery_estimate(TimePoint now, const UplinkSample& sample,
-                                              bool is_overloaded) {
-  if (!burst_.is_block || sample.duration == 0s || !sample.covers_most_links ||
-      is_queue_shared(now))
-    return;
-  const bool is_line_busy =
-      is_overloaded || (sample.queue_delay + sample.jitter_delay > kMinFullQueueDelay &&
-                        sample.loss.share > kMinFullQueueLossShare);
-  const double share =
-      std::max(compute_delivered_share(sample, sample.loss.share), kMinDeliveryShare);
-  // An idle line shows only a lower bound.
-  if (!is_line_busy && share < delivery_.share) return;
-  const bool is_first = is_line_busy && now >= delivery_.expiry_time;
-  delivery_.share = std::lerp(delivery_.share, std::min(share, 1.0),
-                              is_first ? 0.5 : get_weight(sample, kMinDrainTime));
-  if (is_line_busy) delivery_.expiry_time = now + kPathMemoryTime;
-}
-
-void RateController::update_initial_rate(TimePoint now, const UplinkSample& sample,
-                                         bool is_overloaded) {
-  // TCP yields to a block, so what it leaves now says nothing about the next one.
-  if (!burst_.is_block || !sample.covers_most_links || is_queue_shared(now) ||
-      burst_.state > State::kFollowing)
-    return;
-  if (is_overloaded) {
-    // Once the queue is full, the node also gets what the other traffic loses.
-    burst_.min_delivered_share =
-        std::clamp(compute_delivered_share(sample, sample.loss.get_overflow_share()), kFairShare,
-                   burst_.min_delivered_share);
-    initial_rate_ = {burst_.min_delivered_share, 0, now + kPathMemoryTime};
-  } else if (!burst_.was_congested || burst_.state == State::kFollowing) {
-    // A block is too short for the whole search for a higher rate, so the next one continues it.
-    initial_rate_.share = burst_.available_share;
-    initial_rate_.gain = burst_.gain;
-  }
-}
-
 void RateController::reduce_rate(TimePoint now, const UplinkSample& sample, bool is_overloaded) {
   burst_.uncongested_time.reset();
   burst_.was_congested = true;
   burst_.gain = is_overloaded || is_queue_shared(now) ? 1 : 1 - 2 * kMinExcessShare;
   if (burst_.state == State::kHolding) return;
-  const double delivered_share = compute_delivered_share(sample, sample.loss.get_overflow_share());
+  const double delivered_share =
+      compute_delivered_share(sample, sample.loss.get_overflow_share(), capacity_.rate);
   double& share = burst_.available_share;
   const Duration time_constant =
       std::max(kMinDrainTime, from_seconds(to_seconds(sample.noise) / kMinExcessShare));

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "transport/capacity_probe.h"
-#include "transport/uplink_monitor.h"
+#include "transport/delivery_estimator.h"
 
 namespace blockrelay {
 
@@ -48,7 +48,7 @@ class RateController {
   /// Returns the rate that blocks really get. Unlike the available rate, it follows at once, and
   /// goes below the fair share. It sets no pace, so an underestimate never idles the line.
   double get_delivery_rate() const {
-    return std::min(get_available_rate(), delivery_.share * capacity_.rate);
+    return std::min(get_available_rate(), delivery_.get_share() * capacity_.rate);
   }
   /// It is below the available rate while a queue drains, and otherwise slightly above it.
   double get_pacing_rate() const { return std::min(burst_.gain * get_available_rate(), max_rate_); }
@@ -70,7 +70,6 @@ class RateController {
     std::optional<TimePoint> uncongested_time;
     bool was_congested = false;
     bool has_overflowed = false;
-    double min_delivered_share = 1;
     TimePoint probe_request_time = kDistantPast;
     /// The time with unexplained loss or a refilled queue, less the time without.
     Duration contended_time{};
@@ -83,22 +82,9 @@ class RateController {
     LinkSet unsampled_links;
   };
 
-  /// The values at which a burst starts.
-  struct InitialRate {
-    double share = 1;
-    double gain = 0;
-    TimePoint expiry_time = kDistantPast;
-  };
-
-  /// A moving average of the share that the uplink has delivered of blocks while it was busy.
-  struct DeliveryEstimate {
-    double share = 1;
-    TimePoint expiry_time = kDistantPast;
-  };
-
-  double compute_delivered_share(const UplinkSample& sample, double lost_share) const;
-  void update_delivery_estimate(TimePoint now, const UplinkSample& sample, bool is_overloaded);
-  void update_initial_rate(TimePoint now, const UplinkSample& sample, bool is_overloaded);
+  /// Returns true if the DeliveryEstimator sets the rate.
+  bool is_beside_constant_flow(TimePoint now) const;
+  void follow_delivery_estimate();
   void reduce_rate(TimePoint now, const UplinkSample& sample, bool is_overloaded);
   void raise_rate(TimePoint now, const UplinkSample& sample, Duration tolerance);
   void request_upward_probe(TimePoint now);
@@ -107,8 +93,7 @@ class RateController {
   double max_rate_;
   const HostLoad& host_load_;
   Capacity capacity_;
-  InitialRate initial_rate_;
-  DeliveryEstimate delivery_;
+  DeliveryEstimator delivery_;
   bool needs_probe_ = false;
   TimePoint shared_queue_end_time_ = kDistantPast;
   Burst burst_;

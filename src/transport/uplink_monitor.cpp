@@ -70,6 +70,7 @@ void UplinkMonitor::handle_outcome(TimePoint now, LinkId link_id, const SentPack
 }
 
 bool UplinkMonitor::add_idle_delay_change(Duration change) {
+  idle_delay_change_s_.add_sample(std::min(std::abs(to_seconds(change)), 0.1));
   const int direction = std::chrono::abs(change) < kMinQueueDelay ? 0 : change > 0s ? 1 : -1;
   idle_trend_length_ = direction + (direction * idle_trend_length_ > 0 ? idle_trend_length_ : 0);
   return std::abs(idle_trend_length_) >= kMinTrendLength;
@@ -141,6 +142,8 @@ UplinkSample UplinkMonitor::build_sample() const {
   UplinkSample sample{.end_time = last.start_time,
                       .interval_duration = last.end_time - last.start_time,
                       .queue_delay = last.delay,
+                      .end_delay = last.delay,
+                      .idle_jitter = from_seconds(3 * idle_delay_change_s_.get_value()),
                       .noise = noise_};
   double sent_bytes = 0;
   double paced_bytes = 0;

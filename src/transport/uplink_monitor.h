@@ -32,6 +32,10 @@ struct UplinkSample {
   Duration queue_growth{};
   /// The part of the links' delay that queue_delay omits, because ordered jitter could explain it.
   Duration jitter_delay{};
+  /// The delay at end_time, with nothing subtracted.
+  Duration end_delay{};
+  /// The range of the links' delays between bursts. Ordered jitter adds as much to a dense flow.
+  Duration idle_jitter{};
   /// Either of those can reach this value without any queue.
   Duration noise{};
   /// The links that have recently carried a packet with has_load.
@@ -119,6 +123,7 @@ class UplinkMonitor {
   bool needs_another_link_ = false;
   /// The loss rate of keepalives between bursts, which the node's own rate cannot have caused.
   RunningMean<kLossSampleCount> idle_loss_rate_;
+  RunningMean<64> idle_delay_change_s_;
   /// The number of consecutive idle delays that have risen, or its negative if they have fallen.
   int idle_trend_length_ = 0;
   /// The absolute second difference of the delay, which a steadily changing queue leaves at 0.

@@ -227,6 +227,39 @@ TEST(CongestionControl, ReportsTheLittleThatAConstantFlowLeavesABlock) {
   EXPECT_GT(network.get_estimated_mbps(), 47);
 }
 
+TEST(CongestionControl, FindsTheRateThatAConstantFlowLeavesDuringTheFirstSegments) {
+  for (const double uplink_mbps : {60, 125, 200}) {
+    SCOPED_TRACE(uplink_mbps);
+    StarNetwork network({.uplink_mbps = uplink_mbps});
+    network.advance_time(3s);
+    network.start_competing_flow({.mbps = 36});
+    const auto send_segments = [&](int segment_count) {
+      for (int index = 0; index < segment_count; ++index) {
+        network.get_sender().transport->start_block();
+        network.send_continuously(network.get_all_links(), 150ms);
+      }
+    };
+    send_segments(7);
+    EXPECT_NEAR(network.get_estimated_mbps(), uplink_mbps - 36, 0.1 * (uplink_mbps - 36));
+    const TransferResult result = network.send_continuously(network.get_all_links(), 1s);
+    EXPECT_GT(result.delivered_mbps, 0.8 * (uplink_mbps - 36));
+    EXPECT_LT(result.queue_delay_ms, 40);
+    EXPECT_EQ(result.lost_share, 0);
+  }
+}
+
+TEST(CongestionControl, KeepsItsShareIfTcpReplacesAConstantFlow) {
+  StarNetwork network({.uplink_mbps = 50});
+  network.advance_time(3s);
+  network.start_competing_flow({.mbps = 20});
+  network.get_sender().transport->start_block();
+  network.send_continuously(network.get_all_links(), 2s);
+  network.start_competing_flow({.mbps = 20, .is_adaptive = true});
+  const TransferResult result = measure_steady_transfer(network, network.get_all_links(), 20s);
+  EXPECT_GT(result.delivered_mbps, 18);
+  EXPECT_GT(result.competitor_mbps, 15);
+}
+
 TEST(CongestionControl, SharesTheUplinkWithAnAimdFlow) {
   StarNetwork network({.uplink_mbps = 20});
   network.send_continuously(network.get_all_links(), 2s);
