@@ -232,10 +232,8 @@ class ProducerDistributor final : public Distributor {
     std::pair<int, double> root_cost;
     for (StreamLink& link : state_.links) {
       if (link.peer_status.is_complete || has_stripe(link.offered, stripe)) continue;
-      // Gossip takes the largest share of a slow uplink, and a late root delays every node.
       const double relative_uplink =
-          state_.segment ? std::pow(std::max(0.01, state_.get_relative_uplink(link)), 2)
-                         : link.relative_uplink;
+          state_.segment ? std::max(0.01, state_.get_relative_uplink(link)) : link.relative_uplink;
       const int failure_count =
           std::max<int>(std::popcount(link.failed_stripes), link.sequence_failure_count);
       const std::pair cost{failure_count + link.has_timed_out + 2 * link.is_silent,

@@ -12,20 +12,23 @@ constexpr Duration kSegmentTickInterval = 12ms;
 /// The producer announces a segment this long before its uplink can send it. A shorter lead leaves
 /// the answers to the offers on the critical path; a longer one chooses parents by older loads.
 constexpr Duration kSegmentLead = 450ms;
-/// A typical relay promises no more than it sends in this time. A shorter window leaves it idle
+/// A relay promises no more than it sends in this time. A shorter window leaves it idle
 /// while offers are unanswered; a longer one lets a slow relay queue what a fast one could send.
-constexpr Duration kOfferWindow = 280ms;
+constexpr Duration kOfferWindow = 250ms;
 /// An uplink counts as at most this multiple of the median, so a false claim gains little.
 constexpr double kMaxRelativeUplinkBonus = 1.2;
 /// The rank that a peer loses with each multiple of the median uplink that it has less.
-constexpr Duration kSlowUplinkPenalty = 150ms;
+constexpr Duration kSlowUplinkPenalty = 450ms;
+/// The rank that an offer loses if all peers have its stripe. Higher values spread a new stripe
+/// sooner, and leave the last peers of an old one waiting.
+constexpr Duration kCommonStripePenalty = 450ms;
 /// A root offers its stripe to so many peers even if its window is full.
 constexpr int kMinRootOfferCount = 4;
 /// The share of the offer window that one slow or greedy subscriber can occupy.
 constexpr double kMaxPeerWindowShare = 0.5;
 /// The weights of a stripe's path, against its segment's nominal time, in the order of offers and
 /// of symbols. Higher values favour new copies near the roots over the leaves of older segments.
-constexpr double kOfferPathWeight = 3.3;
+constexpr double kOfferPathWeight = 4.3;
 constexpr double kSegmentPathWeight = 5;
 /// A node with a saturated downlink takes parents for as much as it receives in this time.
 constexpr Duration kReceiveWindow = 400ms;

@@ -179,19 +179,16 @@ void SegmentSequence::update_due_times(TimePoint now, bool awaits_competitor) {
 
 double SegmentSequence::compute_offer_budget() {
   const StreamState& state = members_.back().get_state();
-  // A promise counts long before its symbols arrive, so a fast uplink needs a long window to stay
-  // busy. A slow one delays a whole subtree if its rate is overestimated, as it is beside gossip.
-  const double relative_uplink =
-      std::min(state.uplink_rate / state.median_uplink_rate, kMaxRelativeUplinkBonus);
-  const double window =
-      relative_uplink * state.uplink_rate * to_seconds(kOfferWindow) / kSymbolWireBytes;
+  const double window = state.uplink_rate * to_seconds(kOfferWindow) / kSymbolWireBytes;
   for (const Member& member : members_) {
     for (const StreamLink& link : member.get_state().links)
       get_peer(link.link_id).owed_symbol_count += count_owed_symbols(member.get_state(), link);
   }
   double budget = window;
-  for (const Peer& peer : peers_)
-    budget -= std::min(peer.owed_symbol_count, kMaxPeerWindowShare * window);
+  for (Peer& peer : peers_) {
+    peer.excess_symbol_count = std::max(0.0, peer.owed_symbol_count - kMaxPeerWindowShare * window);
+    budget -= peer.owed_symbol_count - peer.excess_symbol_count;
+  }
   return budget;
 }
 
@@ -206,13 +203,22 @@ void SegmentSequence::make_offers() {
   for (const Member& member : members_) {
     StreamState& state = member.get_state();
     const StripeMask available = state.symbols.get_nonempty_stripes() | state.accepted_stripes;
+    std::array<double, kMaxStripeCount> routed_shares{};
+    for (const StreamLink& link : state.links) {
+      visit_stripes(
+          available & (link.peer_status.routed | link.offered | link.parent_stripes),
+          [&](std::uint32_t stripe) { routed_shares[stripe] += 1.0 / state.links.size(); });
+    }
     for (StreamLink& link : state.links) {
       if (link.is_silent || link.is_producer()) continue;
       visit_stripes(available & link.get_unoffered_stripes(), [&](std::uint32_t stripe) {
         const Duration path_latency = state.get_path_latency(link, stripe);
-        candidates.push_back({member.nominal_start + state.get_uplink_penalty(link) +
-                                  from_seconds(kOfferPathWeight * to_seconds(path_latency)),
-                              &member, &link, stripe});
+        const double delay_s = kOfferPathWeight * to_seconds(path_latency) +
+                               routed_shares[stripe] * to_seconds(kCommonStripePenalty);
+        candidates.push_back(
+            {member.nominal_start + state.get_uplink_penalty(link) + from_seconds(delay_s), &member,
+             &link, stripe});
+        routed_shares[stripe] += 1.0 / state.links.size();
       });
     }
   }
@@ -222,7 +228,9 @@ void SegmentSequence::make_offers() {
   std::ranges::stable_sort(candidates, {}, &Candidate::rank);
   for (const Candidate& candidate : candidates) {
     const StreamState& state = candidate.member->get_state();
-    if (budget <= 0 && !is_unspread_root_stripe(state, candidate.stripe)) continue;
+    if (budget <= get_peer(candidate.link->link_id).excess_symbol_count &&
+        !is_unspread_root_stripe(state, candidate.stripe))
+      continue;
     budget -=
         estimate_acceptance_probability(state.get_path_latency(*candidate.link, candidate.stripe)) *
         state.expected_position_counts.get_sum();

@@ -53,6 +53,8 @@ class SegmentSequence {
     TimePoint last_receive_time = kDistantPast;
     bool has_other_parent = false;
     double owed_symbol_count = 0;
+    /// The part of that count that limits only the offers to this peer.
+    double excess_symbol_count = 0;
   };
 
   Peer& get_peer(LinkId link_id);
