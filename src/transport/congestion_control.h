@@ -70,7 +70,7 @@ class CongestionControl {
   std::optional<double> get_downlink_rate(TimePoint now, LinkId link_id) const {
     return downlink_.get_reported_rate(now, link_id);
   }
-  bool is_downlink_saturated(TimePoint now) const { return downlink_.is_saturated(now); }
+  bool is_downlink_saturated(TimePoint now) const { return get_grant(now).has_value(); }
   /// See DownlinkAllocator.
   std::optional<double> get_grant(TimePoint now) const { return allocator_.get_grant(now); }
   std::optional<double> find_downlink_capacity(TimePoint now) const {

@@ -5,20 +5,6 @@
 #include "transport/path_limiter.h"
 
 namespace blockrelay {
-namespace {
-
-/// Bursts cause shorter queues even on a downlink with spare capacity.
-constexpr Duration kMinDownlinkQueueDelay = 10ms;
-/// The senders' back-off empties the queue for about a round trip at a time.
-constexpr Duration kSaturationHoldTime = 200ms;
-
-}  // namespace
-
-void DownlinkMonitor::remove_link(LinkId link_id) {
-  links_.erase(link_id);
-  sampled_links_.reset(link_id);
-  delayed_links_.reset(link_id);
-}
 
 std::optional<Duration> DownlinkMonitor::add_packet(LinkId link_id, const ReceivedPacket& packet,
                                                     Duration jitter) {
@@ -33,12 +19,6 @@ std::optional<Duration> DownlinkMonitor::add_packet(LinkId link_id, const Receiv
   std::optional<Duration> queue_delay;
   if (const std::optional<Duration> delay = packet.one_way_delay) {
     queue_delay = *delay - link.min_one_way_delay.add_sample(packet.arrival_time, *delay) - jitter;
-    sampled_links_.set(link_id);
-    delayed_links_[link_id] = queue_delay > kMinDownlinkQueueDelay;
-    if (delayed_links_[link_id] && delayed_links_.count() >= kQuorumLinkCount &&
-        2 * delayed_links_.count() >= sampled_links_.count()) {
-      saturation_end_time_ = packet.arrival_time + kSaturationHoldTime;
-    }
   }
   period_bytes_ += packet.wire_bytes;
   if (period_bytes_ >= kMinIntervalBytes &&

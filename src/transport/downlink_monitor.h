@@ -9,14 +9,12 @@ namespace blockrelay {
 /// The highest total receive rate is a lower bound of the downlink's rate. If a link loses many
 /// packets while that rate is reached, the downlink is probably full, and that link's peer is told
 /// the rate. No other peer is, so false gaps in a peer's packet numbers limit only that peer.
-/// A queue that delays the packets of half of the links is the downlink's own.
 class DownlinkMonitor {
  public:
   /// jitter is the range of the link's delay without a queue. Returns the packet's delay beyond
   /// that range, if it has a timestamp.
   std::optional<Duration> add_packet(LinkId link_id, const ReceivedPacket& packet, Duration jitter);
-  void remove_link(LinkId link_id);
-  bool is_saturated(TimePoint now) const { return now < saturation_end_time_; }
+  void remove_link(LinkId link_id) { links_.erase(link_id); }
   /// Returns the bytes per second to report to the link's peer, 0 to withdraw an earlier report, or
   /// std::nullopt if there is nothing to report.
   std::optional<double> get_reported_rate(TimePoint now, LinkId link_id) const;
@@ -36,9 +34,6 @@ class DownlinkMonitor {
   void finish_period(TimePoint end_time);
 
   LinkMap<LinkState> links_;
-  /// The links with a delay sample, and those whose latest one shows a queue.
-  LinkSet sampled_links_, delayed_links_;
-  TimePoint saturation_end_time_ = kDistantPast;
   TimePoint period_start_time_ = kDistantPast;
   std::size_t period_bytes_ = 0;
   double max_rate_ = 0;

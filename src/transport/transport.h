@@ -116,7 +116,7 @@ class Transport {
   virtual const LinkStatistics& get_link_statistics(LinkId link_id) const = 0;
   /// Returns the estimated capacity of the node's uplink in bytes per second.
   virtual double get_uplink_rate() const = 0;
-  /// Returns true while the node's downlink has a queue, so that any packet displaces another.
+  /// Returns true while the node divides its full downlink, so that any packet displaces another.
   virtual bool is_downlink_saturated(TimePoint /*now*/) const { return false; }
   /// Returns the bytes per second at which the downlink has been full within the last minutes.
   virtual std::optional<double> find_downlink_capacity(TimePoint /*now*/) const {

@@ -4,6 +4,7 @@
 
 #include "tests/support/random.h"
 #include "tests/transport_support/star_network.h"
+#include "transport/congestion_control.h"
 #include "transport/link.h"
 
 namespace blockrelay {
@@ -133,6 +134,27 @@ TEST(DownlinkGrants, ReplaceTheLimitByLoss) {
   };
   EXPECT_GT(measure_packet_interval(std::nullopt), kMaxWireBytes / from_mbps(10));
   EXPECT_NEAR(measure_packet_interval(from_mbps(20)), kMaxWireBytes / from_mbps(20), 1e-5);
+}
+
+TEST(DownlinkGrants, OnlyAQueueOnNearlyAllLinksIsASaturation) {
+  const HostLoad host_load;
+  CongestionControl congestion(std::nullopt, host_load);
+  for (LinkId link_id = 0; link_id < 8; ++link_id) congestion.add_link(link_id);
+  TimePoint now;
+  const auto receive_packets = [&](LinkId delayed_count) {
+    for (const TimePoint end_time = now + 500ms; now < end_time; now += 1ms) {
+      for (LinkId link_id = 0; link_id < 8; ++link_id) {
+        const Duration delay = link_id < delayed_count ? 50ms : 0ms;
+        congestion.add_received_packet(
+            now, link_id, {.arrival_time = now, .wire_bytes = 1'000, .one_way_delay = delay});
+      }
+    }
+    return congestion.is_downlink_saturated(now);
+  };
+  EXPECT_FALSE(receive_packets(/*delayed_count=*/0));
+  // These may be the queues of the senders' uplinks.
+  EXPECT_FALSE(receive_packets(/*delayed_count=*/5));
+  EXPECT_TRUE(receive_packets(/*delayed_count=*/8));
 }
 
 /// Eight links of a node whose uplink has 50 Mbit/s.
