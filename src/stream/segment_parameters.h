@@ -65,7 +65,7 @@ constexpr Duration kWithholdingTimeout = 200ms;
 constexpr Duration kAvoidanceDuration = 4s;
 /// A stripe that has stopped, or that still arrives, may move to a peer that has it once it is this
 /// late. Lower values cost duplicates.
-constexpr Duration kStoppedStripeLateness = 150ms;
+constexpr Duration kStoppedStripeLateness = 400ms;
 constexpr Duration kArrivingStripeLateness = 600ms;
 /// The other stripes replace one that no peer has, or any that is unfinished, once it is this late.
 /// Lower values cost surplus symbols on the whole path from the producer.

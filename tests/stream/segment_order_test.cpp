@@ -1,4 +1,4 @@
-// When a list of segments waits for a competing block.
+// In which order a list of segments is offered, and when it waits for a competing block.
 #include <gtest/gtest.h>
 
 #include "stream/stream_table.h"
@@ -18,7 +18,7 @@ struct SegmentOrder : testing::Test, StubTransport {
   double get_uplink_rate() const override { return 12.5e6; }
 
   /// Adds 8 MB of a list of 256 MB at height 1.
-  const StreamState& add_segment(std::uint8_t key_byte, std::size_t first_index) {
+  StreamState& add_segment(std::uint8_t key_byte, std::size_t first_index) {
     Header header{.chain_id = kSegmentChainId,
                   .height = 1,
                   .transaction_count = 37'500,
@@ -31,10 +31,13 @@ struct SegmentOrder : testing::Test, StubTransport {
     const Announcement announcement{{header}, {.manifest_bytes = 120 * kSymbolBytes}, 12'500};
     const BlockStream::Options options{next_handle++, announcement, *this,
                                        batch_cache,   counters,     peer_history};
-    return table.add_stream(std::make_unique<BlockStream>(now, options, &sink)).stream->get_state();
+    auto stream = std::make_unique<BlockStream>(now, options, &sink);
+    for (LinkId link_id = 0; link_id < link_count; ++link_id) stream->add_link(now, link_id);
+    return table.add_stream(std::move(stream)).stream->get_state();
   }
 
   TimePoint now;
+  LinkId link_count = 0;
   LinkStatistics statistics;
   StreamHandle next_handle = 0;
   BatchCache batch_cache;
@@ -43,6 +46,38 @@ struct SegmentOrder : testing::Test, StubTransport {
   IncompleteSink sink;
   StreamTable table;
 };
+
+TEST_F(SegmentOrder, OffersEveryStripeBeforeTheFurtherCopiesOfAny) {
+  link_count = 8;
+  StreamState& state = add_segment(0, 100);
+  state.expected_position_counts = {40, 100};
+  state.accepted_stripes = state.geometry.get_all_stripes();
+  state.path_latencies.fill(10ms);
+  for (StreamLink& link : state.links) link.rtt = 20ms + link.link_id * 1ms;
+  state.path_latencies[0] = 2ms;
+  table.update_order(now);
+  const auto count_offers = [&](std::uint32_t stripe) {
+    return std::ranges::count_if(
+        state.links, [&](const StreamLink& link) { return has_stripe(link.offered, stripe); });
+  };
+  EXPECT_LE(count_offers(0), 2);
+  for (std::uint32_t stripe = 0; stripe < kMaxStripeCount; ++stripe)
+    EXPECT_GE(count_offers(stripe), 1) << stripe;
+}
+
+TEST_F(SegmentOrder, PeerWithAFullWindowGetsNoOfferAndLeavesTheOthersTheirs) {
+  link_count = 2;
+  StreamState& state = add_segment(0, 100);
+  state.max_position_counts = {1'000, 1'000};
+  state.accepted_stripes = state.geometry.get_all_stripes();
+  state.path_latencies.fill(10ms);
+  StreamStatus& status = state.links.front().peer_status;
+  status.routed = status.subscribed = 0b111;
+  status.subscriptions.fill({.end = 1'000});
+  table.update_order(now);
+  EXPECT_EQ(state.links.front().offered, 0);
+  EXPECT_NE(state.links.back().offered, 0);
+}
 
 TEST_F(SegmentOrder, CompetitorThatOnlyAnnouncesDelaysAListOnce) {
   std::size_t first_index = 100;

@@ -59,7 +59,7 @@ TEST_F(SegmentPolicy, LateStripeMovesOnlyOnceThatOutweighsTheNewParentsQueue) {
   get_link(1).peer_status.held_counts[kBody] = 100;
   get_link(1).peer_status.queue_ms = 100;
   finish_stripes_from(1);
-  advance_time(300ms);
+  advance_time(kStoppedStripeLateness + 150ms);
   EXPECT_EQ(get_link(0).parent_stripes, 1);
   EXPECT_EQ(demand.get_limit(kBody + 1), 100U);
   advance_time(100ms);
