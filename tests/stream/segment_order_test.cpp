@@ -17,6 +17,10 @@ struct SegmentOrder : testing::Test, StubTransport {
   const LinkStatistics& get_link_statistics(LinkId) const override { return statistics; }
   double get_uplink_rate() const override { return 12.5e6; }
 
+  void add_links(LinkId count) {
+    for (; link_count < count; ++link_count) peer_history.add_link(link_count, link_count);
+  }
+
   /// Adds 8 MB of a list of 256 MB at height 1.
   StreamState& add_segment(std::uint8_t key_byte, std::size_t first_index) {
     Header header{.chain_id = kSegmentChainId,
@@ -48,7 +52,7 @@ struct SegmentOrder : testing::Test, StubTransport {
 };
 
 TEST_F(SegmentOrder, OffersEveryStripeBeforeTheFurtherCopiesOfAny) {
-  link_count = 8;
+  add_links(8);
   StreamState& state = add_segment(0, 100);
   state.expected_position_counts = {40, 100};
   state.accepted_stripes = state.geometry.get_all_stripes();
@@ -66,7 +70,7 @@ TEST_F(SegmentOrder, OffersEveryStripeBeforeTheFurtherCopiesOfAny) {
 }
 
 TEST_F(SegmentOrder, PeerWithAFullWindowGetsNoOfferAndLeavesTheOthersTheirs) {
-  link_count = 2;
+  add_links(2);
   StreamState& state = add_segment(0, 100);
   state.max_position_counts = {1'000, 1'000};
   state.accepted_stripes = state.geometry.get_all_stripes();
