@@ -10,6 +10,9 @@ namespace {
 
 /// The ID prefix and the offset that a match reads of each pool entry.
 constexpr std::size_t kScannedEntryBytes = 12;
+/// Fewer missing symbols arrive sooner than a second match and the decoder's second preparation
+/// finish, as a share of the body's rows.
+constexpr double kMinRepeatedMatchDeficit = 0.01;
 
 /// Queues input on the event loop and passes it to a Reconstructor, one job at a time. Input that
 /// arrives during a job forms the next one, so the batches grow with the load.
@@ -39,6 +42,7 @@ class JobAssembly final : public BlockAssembly {
     context_.reserve_memory = {};
     if (std::exchange(is_match_deferred_, false)) start_step_if_needed();
   }
+  void repeat_match() override;
   std::span<const Hash> get_chunk_roots() const override { return chunk_roots_; }
   ChunkStatus get_chunk_status(std::size_t chunk_index) const override {
     if (!statuses_.empty()) return statuses_.at(chunk_index);
@@ -88,6 +92,8 @@ class JobAssembly final : public BlockAssembly {
   bool has_sample_ = false;
   /// For lack of memory, and by postpone_match.
   bool is_match_deferred_ = false, is_match_postponed_ = false;
+  /// is_match_outdated_ lasts from repeat_match until the next step with a matched manifest.
+  bool has_started_match_ = false, has_competitor_ = false, is_match_outdated_ = false;
   bool is_step_running_ = false;
   bool is_finished_ = false;
 };
@@ -143,6 +149,12 @@ void JobAssembly::add_sample(TimePoint, ByteSpan sample) {
   start_step_if_needed();
 }
 
+void JobAssembly::repeat_match() {
+  if (std::exchange(has_competitor_, true) || !has_started_match_) return;
+  is_match_outdated_ = true;
+  start_step_if_needed();
+}
+
 SymbolDemand JobAssembly::get_symbol_demand() const {
   SymbolDemand demand = symbols_.get_demand();
   if (is_finished_) {
@@ -195,10 +207,18 @@ void JobAssembly::start_step_if_needed() {
     is_match_deferred_ = !std::exchange(context_.reserve_memory, {})();
   }
   if (is_step_running_ || is_finished_ || is_match_deferred_) return;
-  const bool has_other_input = !input_.id_sample.empty() || !input_.short_ids.empty() ||
-                               !input_.transactions.empty() || input_.chunk_roots.size() > 1;
+  if (std::exchange(is_match_outdated_, false)) {
+    const double row_count = get_row_count(get_header().header.get_list_bytes());
+    input_.repeats_match =
+        symbols_.count_missing_body_symbols() > kMinRepeatedMatchDeficit * row_count;
+  }
+  const bool has_other_input = input_.repeats_match || !input_.id_sample.empty() ||
+                               !input_.short_ids.empty() || !input_.transactions.empty() ||
+                               input_.chunk_roots.size() > 1;
   if (!symbols_.fill_step_input(input_) && !has_other_input && chunk_count_ > 0) return;
-  if (!input_.manifest_symbols.empty() || !input_.short_ids.empty() || !input_.id_sample.empty()) {
+  has_started_match_ |= !input_.manifest_symbols.empty();
+  if (!input_.manifest_symbols.empty() || input_.repeats_match || !input_.short_ids.empty() ||
+      !input_.id_sample.empty()) {
     input_.pool = std::make_shared<PoolSnapshot>(context_.get_known_transactions());
   }
   input_.segment = context_.segment;
@@ -233,7 +253,8 @@ Job JobAssembly::classify_step() const {
   // Only the first segment of a list scans the pool.
   const bool scans_pool = input_.pool && context_.segment.list_offset == 0;
   const std::size_t pool_bytes = scans_pool ? count_entries(*input_.pool) * kScannedEntryBytes : 0;
-  if (!input_.manifest_symbols.empty()) return {JobKind::kMatchPool, list_bytes + pool_bytes};
+  if (!input_.manifest_symbols.empty() || input_.repeats_match)
+    return {JobKind::kMatchPool, list_bytes + pool_bytes};
   // The first job's byte_count has already covered adding and gathering the matches.
   if (!input_.check_symbols.empty()) return {JobKind::kMatchPool, list_bytes / 16};
   if (input_.decodes_body) {

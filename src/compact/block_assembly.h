@@ -89,6 +89,9 @@ class BlockAssembly : public SymbolSink {
 
   /// Starts the match that AssemblyContext::reserve_memory has deferred, if there is one.
   virtual void resume_match() = 0;
+  /// A competitor has joined the known transactions. Matches the manifest again if it was matched
+  /// without one, and many symbols are still missing. Only the first call has an effect.
+  virtual void repeat_match() = 0;
 
   /// Empty until known. A block with one chunk has them from the start.
   virtual std::span<const Hash> get_chunk_roots() const = 0;

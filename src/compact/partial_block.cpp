@@ -74,7 +74,10 @@ void PartialBlock::add_block_matches(const PoolSnapshot& whole_pool,
   const auto pool = select_matched_segments(whole_pool, matches);
   std::vector<std::size_t> chunk_indexes(chunks_.size());
   std::iota(chunk_indexes.begin(), chunk_indexes.end(), 0);
-  if (slot_buffer_) return add_matches(chunk_indexes, pool, transactions);
+  if (slot_buffer_) {
+    matches_.clear();
+    return add_matches(chunk_indexes, pool, transactions);
+  }
   matches_ = std::move(matches);
   matched_pool_ = pool;
   slot_buffer_ = std::make_shared<MatchedTransactions>(std::move(transactions));

@@ -37,7 +37,9 @@ class PartialBlockReconstructor final : public Reconstructor {
 
  private:
   void decode_manifest(StepInput& input);
-  void check_matches(const StepInput& input);
+  void match_manifest(const StepInput& input);
+  void repeat_match(const StepInput& input);
+  void check_matches(std::span<const IndexedSymbol> symbols);
   void decode_body(StepInput& input, bool has_kept_all, StepResult& result);
   void check_completion(StepResult& result);
 
@@ -51,6 +53,8 @@ class PartialBlockReconstructor final : public Reconstructor {
   /// These two exist from a checked manifest until its matches are added.
   std::optional<MatchChecker> checker_;
   std::shared_ptr<const PoolSnapshot> checked_pool_;
+  /// Kept for repeat_match.
+  std::vector<IndexedSymbol> check_symbols_;
   std::size_t unreported_false_match_count_ = 0;
   std::optional<BodyDecoder> body_decoder_;
   SegmentArrays segment_arrays_;
@@ -73,7 +77,13 @@ StepResult PartialBlockReconstructor::run_step(StepInput input) {
   if (!input.chunk_roots.empty()) partial_block_->add_chunk_roots(std::move(input.chunk_roots));
   for (const FetchedTransactions& reply : input.transactions) partial_block_->add_reply(reply);
   if (!input.manifest_symbols.empty()) decode_manifest(input);
-  if (checker_) check_matches(input);
+  check_symbols_.insert(check_symbols_.end(), input.check_symbols.begin(),
+                        input.check_symbols.end());
+  if (input.repeats_match) {
+    repeat_match(input);
+  } else if (checker_) {
+    check_matches(input.check_symbols);
+  }
   if (!input.short_ids.empty()) partial_block_->add_short_ids(input.short_ids, input.pool);
   // The event loop may still be reading an emptied chunk, so only the next step can refill it.
   const bool has_kept_all = partial_block_->verify_complete_chunks();
@@ -126,6 +136,23 @@ void PartialBlockReconstructor::decode_manifest(StepInput& input) {
     return;
   }
   stream_.object = StreamObject::kBody;
+  match_manifest(input);
+}
+
+void PartialBlockReconstructor::repeat_match(const StepInput& input) {
+  const bool has_matches = !checker_;
+  checker_.reset();
+  stream_.missing_check_count = 0;
+  match_manifest(input);
+  if (checker_) check_matches(check_symbols_);
+  if (!has_matches) return;
+  // A pool that has lost transactions must not make the earlier matches wait for check symbols.
+  checker_.reset();
+  checked_pool_.reset();
+  stream_.missing_check_count = 0;
+}
+
+void PartialBlockReconstructor::match_manifest(const StepInput& input) {
   const Manifest& manifest = *partial_block_->get_manifest();
   const ShortIdFormat& format = manifest.format;
   const std::shared_ptr<SegmentGroup>& group = input.segment.group;
@@ -152,10 +179,10 @@ void PartialBlockReconstructor::decode_manifest(StepInput& input) {
       manifest.check_elements);
 }
 
-void PartialBlockReconstructor::check_matches(const StepInput& input) {
+void PartialBlockReconstructor::check_matches(std::span<const IndexedSymbol> symbols) {
   const bool is_first_check = stream_.missing_check_count == 0;
-  if (!is_first_check && input.check_symbols.empty()) return;
-  stream_.missing_check_count = checker_->add_symbols(input.check_symbols);
+  if (!is_first_check && symbols.empty()) return;
+  stream_.missing_check_count = checker_->add_symbols(symbols);
   if (stream_.missing_check_count == 0) {
     partial_block_->add_block_matches(*checked_pool_, checker_->take_matches(),
                                       checker_->take_transactions());

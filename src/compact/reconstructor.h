@@ -15,10 +15,12 @@ struct StepInput {
   Bytes id_sample;
   /// Allows the step to prepare and run the body's decoder.
   bool decodes_body = false;
+  /// The manifest of an earlier step is matched again, with pool.
+  bool repeats_match = false;
   std::vector<Hash> chunk_roots;
   std::vector<FetchedShortIds> short_ids;
   std::vector<FetchedTransactions> transactions;
-  /// Set if there are manifest symbols, short IDs or an ID sample.
+  /// Set if there are manifest symbols, short IDs or an ID sample, or with repeats_match.
   std::shared_ptr<const PoolSnapshot> pool;
   SegmentContext segment;
 };

@@ -52,12 +52,14 @@ bool SymbolQueue::fill_step_input(StepInput& input) {
     return !input.manifest_symbols.empty();
   }
   if (progress_.missing_check_count > 0) {
-    if (checks_.symbols.size() < progress_.missing_check_count) return false;
+    if (checks_.symbols.size() < progress_.missing_check_count && !input.repeats_match)
+      return false;
     input.check_symbols = std::exchange(checks_.symbols, {});
     return true;
   }
   // Fetched transactions change the erasures, and more of them are probably in flight.
-  if (phase == SymbolDemand::Phase::kAwaitingBody && input.transactions.empty()) {
+  if (phase == SymbolDemand::Phase::kAwaitingBody && input.transactions.empty() &&
+      !input.repeats_match) {
     if (progress_.is_decoder_prepared) {
       input.decodes_body = body_.symbols.size() >= kSymbolBatchCount;
     } else if (should_prepare_decoder()) {
@@ -110,6 +112,13 @@ SymbolDemand SymbolQueue::get_demand() const {
       manifest_.received_count >= std::max({std::size_t{1}, manifest_.row_count, required_count});
   return {has_manifest_symbols ? Phase::kMatching : Phase::kAwaitingManifest, 0,
           progress_.sampled_miss_fraction};
+}
+
+std::size_t SymbolQueue::count_missing_body_symbols() const {
+  const SymbolDemand demand = get_demand();
+  if (demand.phase != SymbolDemand::Phase::kAwaitingBody) return 0;
+  return demand.required_body_count -
+         std::min(demand.required_body_count, body_.received_count + checks_.received_count);
 }
 
 /// Preparation costs most of the decoding, and is wasted if a fetch supplies the transactions.

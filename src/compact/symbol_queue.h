@@ -16,6 +16,8 @@ class SymbolQueue {
   void handle_step_result(const StreamProgress& progress);
 
   SymbolDemand get_demand() const;
+  /// Returns 0 unless the phase is kAwaitingBody.
+  std::size_t count_missing_body_symbols() const;
   bool is_decoder_prepared() const { return progress_.is_decoder_prepared; }
 
  private:

@@ -272,7 +272,7 @@ void BlockTransfer::poll_supplies(TimePoint now) {
   supply_poll_time_ = assemblies.empty() ? kNoDeadline : now + kSupplyPollInterval;
   for (const BlockAssembly* assembly : assemblies) {
     const BlockId& block_id = assembly->get_header().block_id;
-    const LinkSet pool_links = propagation->find_pool_sources(block_id);
+    const LinkSet pool_links = propagation->poll_pool_sources(block_id);
     if (pool_links.none() || tracker_.reserve_memory(block_id))
       fetcher.fetch_from_pools(now, block_id, pool_links);
     const bool is_supplying = propagation->is_supplying_block(now, block_id) ||
@@ -326,6 +326,10 @@ void BlockTransfer::finish_assembly(TimePoint now, const AssemblyUpdate& update,
                                  fetcher.get_last_progress_time(block_id));
   cache.add_block(update.block);
   fetcher.handle_assembly_update(now, block_id, update);
+  for (const BlockAssembly* other : tracker_.list_assemblies()) {
+    if (other->get_header().header.height == update.block->header.height)
+      tracker_.find_assembly(other->get_header().block_id)->repeat_match();
+  }
 }
 
 void BlockTransfer::execute_action(TimePoint now, const ReleaseAssembly& action) {

@@ -123,7 +123,8 @@ std::optional<FetchRequest> BlockDownload::select_request(TimePoint now, LinkId 
   }
   // A running pool match is about to supply most of what is missing now.
   if (requestable_chunks_.none() ||
-      assembly_.get_symbol_demand().phase == SymbolDemand::Phase::kMatching) {
+      (assembly_.get_symbol_demand().phase == SymbolDemand::Phase::kMatching &&
+       !is_pool_useless_)) {
     return std::nullopt;
   }
   ChunkSet chunks =

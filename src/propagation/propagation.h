@@ -165,8 +165,8 @@ class Propagation : public TransportListener {
   /// Returns true while the block is expected to complete without a fetch. The engine polls this.
   virtual bool is_supplying_block(TimePoint now, const BlockId& block_id) const = 0;
   /// Returns no link unless this node needs far more of the block than its peers, and otherwise
-  /// those from which it should fetch the difference now. The engine polls this.
-  virtual LinkSet find_pool_sources(const BlockId& /*block_id*/) const { return {}; }
+  /// those from which it should fetch the difference now.
+  virtual LinkSet poll_pool_sources(const BlockId& /*block_id*/) { return {}; }
 
   virtual void handle_timeout(TimePoint now) = 0;
   virtual TimePoint get_next_deadline() const = 0;

@@ -24,6 +24,10 @@ bool continues_run(DatagramTag previous, DatagramTag tag) {
          tag.handle == previous.handle && tag.index > previous.index;
 }
 
+std::uint64_t get_height(const StreamEntry& entry) {
+  return entry.stream->get_state().announcement.signed_header.header.height;
+}
+
 /// Creates, retains and discards the streams. A node takes part in one stream per block: the first
 /// that is announced to it.
 class StreamPropagation final : public Propagation {
@@ -186,10 +190,21 @@ class StreamPropagation final : public Propagation {
     return demand.is_completion_expected(now, other_symbol_rate);
   }
 
-  LinkSet find_pool_sources(const BlockId& block_id) const override {
-    const StreamEntry* entry = streams_.find_entry(block_id);
+  LinkSet poll_pool_sources(const BlockId& block_id) override {
+    StreamEntry* entry = streams_.find_entry(block_id);
     if (entry == nullptr || entry->finish_time) return {};
-    return blockrelay::find_pool_sources(entry->stream->get_state(), entry->stream->get_demand());
+    // Competitors take turns until the first is complete, and can supply the common transactions.
+    bool has_competitor = false, is_competitor_using_pools = false;
+    for (const StreamEntry& other : streams_.get_entries()) {
+      if (&other == entry || get_height(other) != get_height(*entry)) continue;
+      has_competitor |= other.finish_time.has_value();
+      is_competitor_using_pools |= other.uses_pools;
+    }
+    if (is_competitor_using_pools && !has_competitor) return {};
+    const LinkSet links =
+        find_pool_sources(entry->stream->get_state(), entry->stream->get_demand());
+    entry->uses_pools |= links.any();
+    return links;
   }
 
   void handle_message(TimePoint now, LinkId link_id, ByteSpan message) override {

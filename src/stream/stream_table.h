@@ -14,6 +14,8 @@ struct StreamEntry {
   bool is_recorded = false;
   /// See Propagation::promote_stream.
   bool is_promoted = false;
+  /// The node has begun to fetch the block from its peers' pools.
+  bool uses_pools = false;
 };
 
 /// - Current blocks get the uplink in the StreamOrder.

@@ -37,7 +37,14 @@ class ModelledReconstructor final : public Reconstructor {
     if (!input.manifest_symbols.empty()) add_manifest(input, changes);
     if (!input.id_sample.empty()) add_sample(input.id_sample);
     const bool had_matches = has_matches_;
-    if (stream_.object == StreamObject::kBody && !has_matches_) check_matches(input, changes);
+    check_symbols_.insert(check_symbols_.end(), input.check_symbols.begin(),
+                          input.check_symbols.end());
+    if (input.repeats_match && checker_ && !has_matches_) {
+      create_checker(*input.pool);
+      input.check_symbols = check_symbols_;
+    }
+    if (stream_.object == StreamObject::kBody && (!has_matches_ || input.repeats_match))
+      check_matches(input, changes);
     for (const FetchedShortIds& reply : input.short_ids) match_chunk(reply.chunk_index, changes);
     std::shared_ptr<const PartialList> partial_list;
     if (has_matches_ && (!had_matches || changes.fetched.count + changes.matched.count > 0)) {
@@ -100,8 +107,12 @@ class ModelledReconstructor final : public Reconstructor {
     stream_.used_manifest_symbol_count = get_row_count(input.layout.manifest_bytes);
     has_chunk_roots_ = true;
     changes.chunk_roots = body_.chunk_roots;
+    create_checker(*input.pool);
+  }
+
+  void create_checker(const PoolSnapshot& pool) {
     // The producer's pool is assumed to have the size of this node's.
-    const std::size_t pool_entry_count = count_entries(*input.pool);
+    const std::size_t pool_entry_count = count_entries(pool);
     const ShortIdFormat format = choose_short_id_format(*entry_.block, pool_entry_count);
     stream_.has_check_symbols = format.is_checked;
     if (format.is_checked) checker_.emplace(entry_, format, pool_entry_count, missing_indexes_);
@@ -119,11 +130,12 @@ class ModelledReconstructor final : public Reconstructor {
   }
 
   void check_matches(const StepInput& input, PartialBlockChanges& changes) {
-    if (checker_) stream_.missing_check_count = checker_->add_symbols(input.check_symbols);
+    if (checker_ && !has_matches_)
+      stream_.missing_check_count = checker_->add_symbols(input.check_symbols);
     has_matches_ = stream_.missing_check_count == 0;
     if (has_matches_) {
       for (std::size_t index = 0; index < chunks_.size(); ++index) match_chunk(index, changes);
-    } else if (!input.manifest_symbols.empty()) {
+    } else if (!input.manifest_symbols.empty() || input.repeats_match) {
       std::vector<ByteRange> ranges;
       for (const std::uint32_t index : missing_indexes_) {
         ranges.push_back({body_.offsets[index] + kLengthPrefixBytes, body_.offsets[index + 1]});
@@ -201,6 +213,7 @@ class ModelledReconstructor final : public Reconstructor {
   std::vector<Chunk> chunks_;
   std::vector<std::uint32_t> missing_indexes_;
   std::optional<ModelledMatchChecker> checker_;
+  std::vector<IndexedSymbol> check_symbols_;
   bool has_false_match_ = false;
   bool has_matches_ = false;
   bool has_chunk_roots_ = false;

@@ -61,6 +61,36 @@ TEST_F(CheckedManifest, RepairsManyFalseMatchesWithoutAFetchAtEveryMissRate) {
   EXPECT_GT(false_match_count, 200);
 }
 
+TEST_F(CheckedManifest, ASecondMatchUsesACompetitorWhetherOrNotTheFirstAwaitsCheckSymbols) {
+  for (const double miss_rate : {0.04, 0.5}) {
+    SCOPED_TRACE(miss_rate);
+    AssemblyHarness harness(block, make_partial_pool(random, *block, miss_rate));
+    stream_object(harness, encoder, StreamObject::kManifest);
+    const std::size_t first_count = harness.assembly->get_symbol_demand().required_body_count;
+    for (const PoolSegment& segment : make_partial_pool(random, *block, 0.1))
+      harness.pool.push_back(segment);
+    for (int count = 0; count < 2; ++count) {
+      harness.completed_job_kinds.clear();
+      harness.assembly->repeat_match();
+      harness.run_jobs();
+      EXPECT_EQ(std::ranges::count(harness.completed_job_kinds, JobKind::kMatchPool), 1 - count);
+    }
+    EXPECT_LT(stream_object(harness, encoder, StreamObject::kBody), first_count / 4);
+    EXPECT_TRUE(harness.has_source_block());
+  }
+}
+
+TEST_F(CheckedManifest, ASecondMatchInAnEmptiedPoolKeepsTheFirstMatches) {
+  AssemblyHarness harness(block, make_partial_pool(random, *block, 0.04));
+  stream_object(harness, encoder, StreamObject::kManifest);
+  const std::size_t first_count = harness.assembly->get_symbol_demand().required_body_count;
+  harness.pool = make_partial_pool(random, *block, 0.8);
+  harness.assembly->repeat_match();
+  harness.run_jobs();
+  EXPECT_LE(stream_object(harness, encoder, StreamObject::kBody), 1.1 * first_count);
+  EXPECT_TRUE(harness.has_source_block());
+}
+
 TEST(FalseMatch, ManyAreRepairedInABlockOfSeveralSegments) {
   TestRandom random(1);
   const BlockPtr block = make_test_block(make_random_transactions(random, 160'000, 240, 240));

@@ -35,6 +35,18 @@ TEST(Schedule, CompetitorsWhoseManifestsArriveEarlyReuseTheFirstBlock) {
     EXPECT_LT(block.at("t95_ms"), 3.1 * block.at("limit_ms").get<double>());
 }
 
+TEST(Schedule, ACompetitorThatWasMatchedTooEarlyIsMatchedAgain) {
+  for (const double time_ms : simulate_block_times(
+           {.network = {.node_count = 30, .uplink_mbps = {120, 200}, .rtt_ms = {210, 250}},
+          .workload = {.block_count = 1,
+                      .block_bytes = 1'400'000,
+                      .transaction_count = 6'500,
+                      .miss_percent = {25, 99}},
+          .forks = {{.block = 0, .competitor_count = 6, .offset_ms = 0}}})) {
+    EXPECT_LT(time_ms, 920);
+  }
+}
+
 TEST(Schedule, ALateCompetitorDoesNotOvertakeAMatchedBlock) {
   // In this seed, later competitors have lower order hashes than the first.
   const nlohmann::json report = simulate_report(

@@ -31,15 +31,17 @@ Bytes forge_manifest(const Block& block, std::span<const Bytes> transactions) {
   return serialize_manifest(forged, kMaxShortIdBits);
 }
 
-AssemblyHarness::AssemblyHarness(BlockPtr block, PoolSnapshot pool, SegmentContext segment)
-    : source_block(std::move(block)), streamed_list(source_block->body.get_list()) {
+AssemblyHarness::AssemblyHarness(BlockPtr block, PoolSnapshot initial_pool, SegmentContext segment)
+    : source_block(std::move(block)),
+      pool(std::move(initial_pool)),
+      streamed_list(source_block->body.get_list()) {
   const auto record_update = [this](TimePoint, AssemblyUpdate update) {
     std::ranges::copy(result.faulty_sources, std::back_inserter(update.faulty_sources));
     if (result.partial_list) update.partial_list = result.partial_list;
     result = std::move(update);
   };
   assembly = create_block_assembly(
-      *source_block, {this, [pool] { return pool; }, record_update, {}, std::move(segment)});
+      *source_block, {this, [this] { return pool; }, record_update, {}, std::move(segment)});
 }
 
 void AssemblyHarness::run_jobs(std::size_t max_job_count) {

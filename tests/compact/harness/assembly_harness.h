@@ -19,7 +19,7 @@ Bytes forge_manifest(const Block& block, std::span<const Bytes> transactions);
 
 class AssemblyHarness final : public JobRunner {
  public:
-  AssemblyHarness(BlockPtr source_block, PoolSnapshot pool, SegmentContext segment = {});
+  AssemblyHarness(BlockPtr source_block, PoolSnapshot initial_pool, SegmentContext segment = {});
 
   void submit_job(Job job) override { jobs.push_back(std::move(job)); }
   /// Runs and completes jobs until none is left.
@@ -42,6 +42,7 @@ class AssemblyHarness final : public JobRunner {
   bool has_source_block() const;
 
   const BlockPtr source_block;
+  PoolSnapshot pool;
   /// Initially the source block's list.
   ByteSpan streamed_list;
   std::size_t sent_symbol_count = 0;
