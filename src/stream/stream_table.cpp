@@ -3,6 +3,15 @@
 #include <algorithm>
 
 namespace blockrelay {
+namespace {
+
+bool is_unsent(const StreamState& state) {
+  const auto is_complete = [](const StreamLink& link) { return link.peer_status.is_complete; };
+  return state.is_producer && !state.is_background && !state.links.empty() &&
+         std::ranges::none_of(state.links, is_complete);
+}
+
+}  // namespace
 
 StreamEntry& StreamTable::add_stream(std::unique_ptr<BlockStream> stream) {
   const Header& header = stream->get_state().announcement.signed_header.header;
@@ -134,6 +143,8 @@ const StreamEntry* StreamTable::PriorityClass::find_expired_entry(TimePoint now)
       victim = oldest;
     }
   } counts, bytes;
+  std::size_t unsent_count = 0, unsent_bytes = 0;
+  const StreamEntry* oldest_unsent = nullptr;
   std::size_t max_bytes = kMaxRetainedBytes;
   for (const Partition& partition : partitions) {
     std::size_t retained_count = 0, retained_bytes = 0;
@@ -147,6 +158,12 @@ const StreamEntry* StreamTable::PriorityClass::find_expired_entry(TimePoint now)
           now - std::max({*entry->finish_time, entry->stream->get_last_send_time(),
                           entry->stream->get_state().get_last_demand_time()});
       if (idle_time > kMaxRetention) return entry;
+      if (is_unsent(entry->stream->get_state())) {
+        ++unsent_count;
+        unsent_bytes += entry->stream->get_retained_bytes();
+        if (oldest_unsent == nullptr && idle_time > kMinRetention) oldest_unsent = entry;
+        continue;
+      }
       ++retained_count;
       retained_bytes += entry->stream->get_retained_bytes();
       if (oldest == nullptr) oldest = entry;
@@ -156,7 +173,9 @@ const StreamEntry* StreamTable::PriorityClass::find_expired_entry(TimePoint now)
     bytes.add_partition(retained_bytes, oldest_idle);
   }
   if (counts.total > kMaxRetainedStreamCount) return counts.victim;
-  return bytes.total > max_bytes ? bytes.victim : nullptr;
+  if (bytes.total > max_bytes && bytes.victim != nullptr) return bytes.victim;
+  return unsent_count > kMaxUnsentStreamCount || unsent_bytes > kMaxUnsentBytes ? oldest_unsent
+                                                                                : nullptr;
 }
 
 }  // namespace blockrelay

@@ -34,6 +34,11 @@ class StreamTable {
   /// Halved while a block is arriving, so that its stream reuses the memory of older ones.
   static constexpr std::size_t kMaxRetainedBytes = 12 << 20;
 
+  /// This node's own streams that no peer has completed are a backlog, such as that of a partition,
+  /// and have these limits instead. Without its stream, each peer would fetch a block separately.
+  static constexpr std::size_t kMaxUnsentStreamCount = 64;
+  static constexpr std::size_t kMaxUnsentBytes = 192 << 20;
+
   StreamEntry& add_stream(std::unique_ptr<BlockStream> stream);
   void remove_entry(const StreamEntry& entry);
 
