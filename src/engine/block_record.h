@@ -41,6 +41,8 @@ struct BlockRecord {
   Reservation reservation = Reservation::kNone;
   /// The block has no reservation, and must be fetched from its holders.
   bool awaits_download = false;
+  /// The stream was supplying the block, or its parent, at poll_time.
+  bool is_supplied = false;
   /// The received symbols as of poll_time, until the block has a reservation.
   std::size_t symbol_bytes = 0;
   /// The latest supply, fetched data, completed job or new holder, plus the time since then during

@@ -26,6 +26,10 @@ constexpr Duration kMaxSupplyDuration = 90s;
 /// A block this far below the newest missing one is matched only if the pool is effective, because
 /// matching costs a round trip.
 constexpr std::uint64_t kCatchUpDepth = 8;
+/// Exceeds the PublishWindow, so only a node that has missed blocks is this far behind. It joins
+/// the stream of every kPoolProbeInterval-th height, which shows whether its pool has new blocks.
+constexpr std::uint64_t kMaxStreamLead = 32;
+constexpr std::uint64_t kPoolProbeInterval = 8;
 /// A whole download window, so a catch-up drops no block.
 constexpr ProducerBudget::Usage kMaxUnsavedUsage{256, DownloadWindow::kMaxBytes};
 
@@ -65,7 +69,7 @@ void BlockTracker::start_assembly(TimePoint now, Record& record, HeaderSource so
   record.reservation =
       source == HeaderSource::kHeldLog ? Reservation::kDownload : Reservation::kNone;
   record.symbol_bytes = 0;
-  record.awaits_download = false;
+  record.awaits_download = record.is_supplied = false;
   record.progress_time = record.poll_time = now;
   set_state(record, State::kAssembling);
   push_action(StartAssembly{record.summary.header});
@@ -88,6 +92,15 @@ bool BlockTracker::prefers_fetch(const Header& header, Duration link_age) const 
   return header.height > 1 && !is_pool_effective_ && link_age < kRetainedStreamPeriod;
 }
 
+bool BlockTracker::is_left_to_fetch(const BlockId& block_id) const {
+  const Record& record = *find_record(block_id);
+  if (is_pool_effective_ || is_pool_current_) return false;
+  if (record.summary.fetch_start_time && !record.holders.empty()) return true;
+  const std::uint64_t height = record.get_header().height;
+  return height > index_.get_tip().height + kMaxStreamLead && height % kPoolProbeInterval != 0 &&
+         (get_connection(record) != Connection::kConnected || get_max_missing_height() > 0);
+}
+
 bool BlockTracker::handle_supply(TimePoint now, const BlockId& block_id, const Supply& supply) {
   Record& record = get_record(block_id, State::kAssembling);
   BlockSummary& summary = record.summary;
@@ -98,10 +111,13 @@ bool BlockTracker::handle_supply(TimePoint now, const BlockId& block_id, const S
   }
   // The peers, too, obtain the parent first, so none may hold this block yet.
   const Record* parent = find_record(record.get_header().parent_id);
-  if (record.holders.empty() && parent != nullptr && parent->state == State::kAssembling &&
-      parent->get_header().height < record.get_header().height) {
+  const bool follows_parent = parent != nullptr && parent->state == State::kAssembling &&
+                              parent->get_header().height < record.get_header().height;
+  if (follows_parent && record.holders.empty())
     record.progress_time = std::max(record.progress_time, parent->progress_time);
-  }
+  record.is_supplied =
+      (supply.is_supplying || (supply.has_stream && follows_parent && parent->is_supplied)) &&
+      now - summary.start_time < kMaxSupplyDuration;
   record_fetch_time(record, supply.fetch_time);
   if (!record.has_reservation()) {
     charge_budget(record, -1);
@@ -110,7 +126,7 @@ bool BlockTracker::handle_supply(TimePoint now, const BlockId& block_id, const S
   }
 
   bool requests_download = false;
-  if (supply.is_supplying && now - summary.start_time < kMaxSupplyDuration) {
+  if (record.is_supplied) {
     record.progress_time = now;
     record.awaits_download = false;
     if (!record.holders.empty() && now - summary.start_time >= kSlowStreamDuration)
@@ -175,9 +191,11 @@ void BlockTracker::handle_verified_block(TimePoint now, const BlockPtr& block,
   record_fetch_time(record, fetch_time);
   if (record.summary.origin == BlockOrigin::kSynchronisation) last_fetch_time_ = now;
   // During a catch-up, the pool has the newest blocks but not the next ones.
-  if (const std::uint64_t total_bytes = block->header.transaction_bytes;
-      total_bytes > 0 && block->header.height < index_.get_tip().height + kCatchUpDepth) {
-    is_pool_effective_ = 2 * statistics.missing_bytes < total_bytes;
+  if (const std::uint64_t total_bytes = block->header.transaction_bytes; total_bytes > 0) {
+    const bool is_matched = 2 * statistics.missing_bytes < total_bytes;
+    if (block->header.height < index_.get_tip().height + kCatchUpDepth)
+      is_pool_effective_ = is_matched;
+    if (statistics.received_symbol_count > 0) is_pool_current_ = is_matched;
   }
   record.summary.assembly = statistics;
   save_or_defer(now, record, {block, std::move(record.early_offer)});

@@ -79,7 +79,8 @@ struct ResolveBlock {
 ///
 /// - A block is downloaded, given memory or saved only while its header connects. Its symbols are
 ///   forwarded regardless. Rationale: it may descend from a rejected block.
-/// - An assembling block is fetched unless the Propagation is supplying it; see handle_supply.
+/// - An assembling block is fetched unless the Propagation is supplying it, or its stream waits
+///   behind that of its parent; see handle_supply.
 /// - An announced block is charged for its symbols until its match or fetch needs memory for the
 ///   whole block. It then waits for a reservation, lowest height first, and still forwards symbols.
 ///   Excess symbols release the highest block. Rationale: a refused stream has to be fetched, and
@@ -124,6 +125,7 @@ class BlockTracker
     TimePoint fetch_time = kDistantPast;
     /// All symbols that the block has received.
     std::size_t symbol_bytes = 0;
+    bool has_stream = false;
   };
 
   /// The first stall's timeout; each stall of a block doubles it, so that a slow holder succeeds.
@@ -212,6 +214,9 @@ class BlockTracker
   }
   /// Returns true if a stream that a link of this age announces as retained should be declined.
   bool prefers_fetch(const Header& header, Duration link_age) const;
+  /// Returns true if any stream of the assembling block should be declined, because it would only
+  /// delay the lower blocks.
+  bool is_left_to_fetch(const BlockId& block_id) const;
   /// Throws std::logic_error if a cached count or budget contradicts the records.
   void check_invariants() const;
 
@@ -274,6 +279,8 @@ class BlockTracker
   TimePoint last_slow_stream_time_ = kDistantPast;
   /// The pool supplied most of the latest block near the tip since this process started.
   bool is_pool_effective_ = false;
+  /// The same for the latest streamed block at any height.
+  bool is_pool_current_ = false;
 };
 
 }  // namespace blockrelay

@@ -118,7 +118,7 @@ void BlockTransfer::run_actions(TimePoint now) {
 // A header arrives.
 
 // Without a pool, the stream would bring all of a block that delivery does not wait for yet. After
-// the first catch-up the node always joins, because its peers learn of new blocks through it.
+// the first catch-up the node joins more of them, because its peers learn of new blocks through it.
 bool BlockTransfer::is_stream_premature(const Header& header) const {
   return peers_.readiness.has_catch_up_priority() && !chain_.growth_limiter.has_caught_up() &&
          header.height > index_.get_tip().height + 1 && count_entries(get_pool_snapshot_()) == 0;
@@ -199,7 +199,9 @@ void BlockTransfer::answer_announcement(TimePoint now, const HeaderOffer& offer,
                                                                 : Admission::kRefused};
   BlockAssembly* assembly = tracker_.find_assembly(offer.header.block_id);
   if (outcome == AdmissionOutcome::kTracked && assembly != nullptr &&
-      !is_stream_premature(offer.header.header)) {
+      !is_stream_premature(offer.header.header) &&
+      (!tracker_.is_left_to_fetch(offer.header.block_id) ||
+       !chain_.describe_disk_failure().empty())) {
     const Duration link_age = now - links_.get_links().at(offer.link_id).connect_time;
     result = {Admission::kAssembling, assembly,
               tracker_.prefers_fetch(offer.header.header, link_age)};
@@ -279,7 +281,8 @@ void BlockTransfer::poll_supplies(TimePoint now) {
                               draft_receiver_.is_supplying_block(now, assembly->get_header());
     if (tracker_.handle_supply(now, block_id,
                                {is_supplying, fetcher.get_last_progress_time(block_id),
-                                assembly->get_statistics().received_symbol_count * kSymbolBytes})) {
+                                assembly->get_statistics().received_symbol_count * kSymbolBytes,
+                                propagation->has_stream(block_id)})) {
       context_.request_update();
     }
   }

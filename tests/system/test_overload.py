@@ -1,8 +1,12 @@
 """A node that is behind keeps what it needs to catch up."""
 
+import subprocess
+
+import pytest
+
 from block_format import make_transactions
 from ledger_requests import prune_blocks
-from node_process import wait_until
+from node_process import BIN_DIRECTORY, wait_until
 
 
 def test_full_pool_keeps_the_transactions_of_a_missing_block(start_node):
@@ -22,3 +26,10 @@ def test_full_pool_keeps_the_transactions_of_a_missing_block(start_node):
         node.wait_for_status(held_block_count=held_count)
         wait_until(lambda: node.get_status()["pool_transaction_count"] <= 3_000, "an eviction")
     assert node.add_transactions(missing_transactions)["added_count"] == 0
+
+
+@pytest.mark.parametrize("seed", [12006, 13024])
+def test_burst_during_faults_on_slow_links_is_delivered_within_15_s(tmp_path, seed):
+    command = [BIN_DIRECTORY / "blockrelay-testnet", "simulate-random", "--seed-count", "1"]
+    command += ["--first-seed", str(seed), "--output-dir", tmp_path]
+    subprocess.run(command, check=True, timeout=600)

@@ -1,18 +1,11 @@
 """Simulated conditions under which every block arrives, but too late."""
 
 import json
-import re
 import subprocess
-from itertools import filterfalse
 
 import pytest
 
 from node_process import BIN_DIRECTORY, REPOSITORY
-
-LATE_BLOCK_PATTERN = re.compile(
-    r"the block is not (delivered, although its parent is"
-    r"|held, although connected node \d+ has saved it)"
-)
 
 
 def simulate_scenario(name, output_directory):
@@ -36,18 +29,3 @@ def test_t95_is_within_three_seconds(tmp_path, name):
 def test_peers_of_a_slow_sole_holder_recover_at_a_third_of_its_rate(tmp_path):
     [fault] = simulate_scenario("slow-sole-holder", tmp_path)["faults"]
     assert fault["catch_up_rate_percent"] >= 33
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the links carry too many bytes")
-@pytest.mark.parametrize("seed", [12006, 13024])
-def test_burst_during_faults_on_slow_links_is_delivered_within_15_s(tmp_path, seed):
-    command = [BIN_DIRECTORY / "blockrelay-testnet", "simulate-random", "--seed-count", "1"]
-    command += ["--first-seed", str(seed), "--output-dir", tmp_path]
-    result = subprocess.run(command, timeout=600)
-    violations = json.loads((tmp_path / f"seed-{seed}/report.json").read_text())["violations"]
-    messages = {violation["message"] for violation in violations}
-    if other_messages := set(filterfalse(LATE_BLOCK_PATTERN.fullmatch, messages)):
-        pytest.fail(f"seed={seed} has violations other than late blocks: {other_messages}")
-    if not violations:
-        result.check_returncode()
-    assert not violations
