@@ -93,11 +93,7 @@ The fetch and the transport alone show it in virtual time (`FetchQueue`): 400 ms
 
 - **Sustained rate.** The producer's uplink is full at 0.24 s per block, where 0.175 s carries the needed bytes, and receivers get 7% duplicates. Single blocks
   trade surplus symbols for round trips, and a backlog pays for that surplus.
-- **Recovery from a kill.** Peers cache two blocks, so they read each older one twice and hash it once. Their work budget allows 1.5 such blocks per second and holder.
-- **Random seeds 12006 and 13024 fail,** of about 230. Both add a burst to overlapping faults on 6 to 8 Mbit/s links, and are still saving blocks when the run's fixed 15 s
-  after the last publish call end. They pass with 25 s. Their nodes receive 2.3 to 2.6 times the required bytes, so the limit was left as it is. With [fewer pings](packet-overhead.md), seed 12006
-  misses it by about a second, and has passed in some intermediate versions. Its producer publishes about 30 blocks while it is cut off. The heights from 19 on then arrive
-  first, at 0.25 s each, and the lower ones follow at 0.7 s each, probably because only 32 streams are retained and every peer fetches the others from the producer.
+- **A backlog without a pool.** Peers give a fetch a fifth of their uplinks while they relay a new block. A 505 Mbit/s downlink was full between 256 MB blocks, and 45% full during them.
 - **A late pool.** Only a fetch matches again. If most pools are late, the stream carries the whole block.
 
 ## After the shorter packet headers
@@ -106,3 +102,33 @@ Simulated with modelled nodes:
 
 - A wiped node fetches from one holder at 200 Mbit/s and 250 ms with 87% of the line for 13 blocks, and 91% for 41. Before, it was 86 and 90%, so the short run's miss is its start.
 - The burst of 100 on 48 nodes takes 25.1, 22.8 and 25.5 s (seeds 1 to 3), against a target of 24. In the first, the producer's uplink was full throughout, so only fewer surplus symbols can help.
+
+## Recovery, second round
+
+Simulated with modelled nodes unless stated. Each row has one run.
+
+| Cause | Change | Effect |
+| --- | --- | --- |
+| A paused node first acknowledged the packets in its socket, which ended the outage. The later ones then counted as congestion, over a round trip of 3 s, so each peer sent 30 kB/s for 5 s. | No loss from before an outage's end counts | `fault-at-peak.toml` with a pause: 7.7 to 1.8 s |
+| A holder read and hashed an older block for its short IDs, and read it again for the misses | It keeps the IDs of the blocks above its lowest peer's tip | Seven blocks from two holders: 2.3 to 1.6 s |
+| Seed 12006: the byte limit, and not the count, dropped a cut-off producer's lowest streams | Streams that no peer has completed have the publish window's size | 41 violations to none; 21 to 2 MB fetched |
+| Seed 13024: a node 44 blocks behind on a 2.8 Mbit/s downlink received 180 kB per streamed block, where a fetch takes 105, and also fetched those blocks | Three rules, below | 37 violations to none, with 2.6 s to spare |
+
+| Rules for seed 13024 | Violations |
+| --- | --- |
+| A: join no stream of a block that is being fetched, while the pool is ineffective | 5 |
+| B: join only every eighth stream from 32 heights above the tip on, likewise (measured without that eighth) | 9 |
+| C: start no fetch while the stream waits behind its parent's (measured for any lower block) | 27 |
+| A and B; A and C | 5; 8 |
+| All three | 0 |
+
+They change no time of `burst.toml` or `burst-under-load.toml`. With three of 24 nodes killed or wiped at scale 8, recovery went from 13.1 to 12.7 s and from 21.5 to 21.4 s.
+
+What failed:
+
+- Retaining 64 streams instead of 32 left seed 12006 at 47 violations.
+- Leaving a stream once its fetch had started gave seed 13024 64 violations. Leaving every far stream that had a holder gave seed 12006 310, because a burst looks the same.
+- Declining far streams whatever the pool has was not tried: a wiped node would later fetch 32 MB instead of 2.6.
+- Counting any data from a peer as the fetch's progress, and moving no request, cut the duplicates by a quarter. It did nothing for the [slow sole holder](bug-slow-sole-holder.md): 92 and 101 s against 92.
+
+Short IDs could also be cached themselves, in a fifth of the memory. That costs a pass over each block, while the IDs only outlive it.
