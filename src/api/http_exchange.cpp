@@ -11,6 +11,17 @@
 namespace blockrelay {
 namespace {
 
+constexpr std::uint64_t kMinBufferedBodyBytes = 1 << 20, kMaxBufferedBodyBytes = 16 << 20;
+
+/// With a small buffer, the client and this thread alternate, and each turn waits for a busy core.
+/// Linux keeps the buffer that it has enlarged for a low-water mark. SO_RCVBUF has a much lower
+/// limit, and would end the automatic sizing.
+void grow_receive_buffer(const UniqueDescriptor& socket, std::uint64_t body_bytes) {
+  if (try_set_socket_option(socket, SOL_SOCKET, SO_RCVLOWAT,
+                            static_cast<int>(std::min(body_bytes, kMaxBufferedBodyBytes))))
+    set_socket_option(socket, SOL_SOCKET, SO_RCVLOWAT, 1);
+}
+
 std::string format_current_http_date() {
   const std::time_t now = std::time(nullptr);
   std::tm fields;
@@ -30,6 +41,8 @@ void HttpExchange::check_body_size(std::uint64_t body_bytes) const {
 std::size_t HttpExchange::accept_body(std::size_t max_bytes) {
   max_body_bytes_ = max_bytes;
   check_body_size(head_.body_bytes.value_or(0));
+  if (head_.body_bytes > kMinBufferedBodyBytes)
+    grow_receive_buffer(connection_.get_socket(), *head_.body_bytes);
   if (!head_.is_http_1_0 && equals_ignoring_case(get_header("Expect"), "100-continue")) {
     connection_.write_continue();
   }

@@ -8,7 +8,7 @@ namespace blockrelay {
 
 void configure_background_thread(const char* thread_name) {
   pthread_setname_np(pthread_self(), thread_name);
-  set_time_slice(TimeSlice::kDefault);
+  set_time_slice(TimeSlice::kWorker);
 }
 
 }  // namespace blockrelay

@@ -11,6 +11,10 @@
 namespace blockrelay {
 namespace {
 
+/// The largest value of Linux's NR_CPUS.
+constexpr std::size_t kMaxCoreCount = 8'192;
+using CoreMask = std::array<cpu_set_t, kMaxCoreCount / CPU_SETSIZE>;
+
 std::optional<double> read_cgroup_quota(const std::string& directory) {
   double quota_us = 0, period_us = 0;
   // A missing file leaves its values unchanged. An absent limit is "max" in version 2, and -1 in 1.
@@ -24,9 +28,7 @@ std::optional<double> read_cgroup_quota(const std::string& directory) {
 }  // namespace
 
 std::vector<std::size_t> get_core_indexes() {
-  // The largest value of Linux's NR_CPUS.
-  constexpr std::size_t kMaxCoreCount = 8'192;
-  std::array<cpu_set_t, kMaxCoreCount / CPU_SETSIZE> mask{};
+  CoreMask mask{};
   if (sched_getaffinity(0, sizeof mask, mask.data()) != 0) {
     throw std::system_error(errno, std::generic_category(), "sched_getaffinity");
   }
@@ -35,6 +37,12 @@ std::vector<std::size_t> get_core_indexes() {
     if (CPU_ISSET_S(index, sizeof mask, mask.data())) indexes.push_back(index);
   }
   return indexes;
+}
+
+void bind_thread_to_core(std::size_t core_index) {
+  CoreMask mask{};
+  CPU_SET_S(core_index, sizeof mask, mask.data());
+  sched_setaffinity(0, sizeof mask, mask.data());
 }
 
 std::optional<double> read_cpu_quota(const std::string& root_path) {

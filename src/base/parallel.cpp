@@ -1,10 +1,14 @@
 #include "base/parallel.h"
 
+#include <sched.h>
+
 #include <algorithm>
 #include <atomic>
+#include <deque>
 #include <latch>
 #include <utility>
 
+#include "base/arithmetic.h"
 #include "base/cores.h"
 #include "base/worker_pool.h"
 
@@ -43,6 +47,36 @@ struct TaskGroup {
   std::exception_ptr exception;
 };
 
+/// The threads that join a caller. If a call has more threads than there are cores, each core has
+/// its own. Rationale: without an idle core, Linux wakes them all on the caller's, and takes longer
+/// to spread them than the call lasts (journal/thread-placement.md).
+class HelperThreads {
+ public:
+  explicit HelperThreads(std::size_t helper_count) : core_indexes_(get_core_indexes()) {
+    if (core_indexes_.size() > helper_count) {
+      pools_.emplace_back("parallel", helper_count);
+      return;
+    }
+    for (const std::size_t core_index : core_indexes_) {
+      pools_.emplace_back("parallel", divide_rounding_up(helper_count, core_indexes_.size()),
+                          core_index);
+    }
+  }
+
+  /// Starts with the cores that follow the caller's.
+  void join_group(const std::shared_ptr<TaskGroup>& group, std::size_t helper_count) {
+    const std::size_t own_position =
+        std::ranges::find(core_indexes_, static_cast<std::size_t>(sched_getcpu())) -
+        core_indexes_.begin();
+    for (std::size_t index = 1; index <= helper_count; ++index)
+      pools_[(own_position + index) % pools_.size()].submit_task([group] { group->run_tasks(); });
+  }
+
+ private:
+  const std::vector<std::size_t> core_indexes_;
+  std::deque<WorkerPool> pools_;
+};
+
 }  // namespace
 
 std::size_t get_max_parallel_thread_count(std::size_t core_count) {
@@ -56,10 +90,10 @@ void run_in_parallel(std::size_t task_count, std::size_t byte_count,
   const std::size_t thread_count =
       std::min({max_thread_count, task_count, 1 + byte_count / kBytesPerThread});
   try {
-    for (std::size_t index = 1; index < thread_count; ++index) {
+    if (thread_count > 1) {
       // Never destroyed: its threads would end after OpenSSL's exit handler and leak their state.
-      static auto* const pool = new WorkerPool("parallel", max_thread_count - 1);
-      pool->submit_task([group] { group->run_tasks(); });
+      static auto* const helpers = new HelperThreads(max_thread_count - 1);
+      helpers->join_group(group, thread_count - 1);
     }
   } catch (const std::exception&) {
     // At a limit of threads or memory, the calling thread runs the tasks alone.

@@ -13,6 +13,8 @@ namespace blockrelay {
 void set_time_slice(TimeSlice slice) {
   // Longer than nearly every iteration of an event loop.
   constexpr Duration kShortSlice = 300us;
+  // Below the default of a machine with two or more cores, which is 1.4 to 3 ms.
+  constexpr Duration kWorkerSlice = 1ms;
   // See sched_setattr(2), which glibc 2.36 does not declare.
   struct {
     std::uint32_t size, policy;
@@ -24,7 +26,7 @@ void set_time_slice(TimeSlice slice) {
   if (syscall(SYS_sched_getattr, 0, &attributes, sizeof attributes, 0) != 0 ||
       attributes.policy != SCHED_OTHER)
     return;
-  attributes.runtime_ns = slice == TimeSlice::kShort ? kShortSlice.count() : 0;
+  attributes.runtime_ns = (slice == TimeSlice::kShort ? kShortSlice : kWorkerSlice).count();
   syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 

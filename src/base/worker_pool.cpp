@@ -9,6 +9,7 @@
 #include <boost/asio/post.hpp>
 
 #include "base/background_thread.h"
+#include "base/cores.h"
 
 namespace blockrelay {
 
@@ -22,12 +23,14 @@ struct WorkerPool::State {
   std::vector<std::jthread> threads;
 };
 
-WorkerPool::WorkerPool(const char* thread_name, std::size_t thread_count)
+WorkerPool::WorkerPool(const char* thread_name, std::size_t thread_count,
+                       std::optional<std::size_t> core_index)
     : state_(std::make_unique<State>()) {
   try {
     while (state_->threads.size() < thread_count) {
-      state_->threads.emplace_back([&context = state_->context, thread_name] {
+      state_->threads.emplace_back([&context = state_->context, thread_name, core_index] {
         configure_background_thread(thread_name);
+        if (core_index) bind_thread_to_core(*core_index);
         context.run();
       });
     }

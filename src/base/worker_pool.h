@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 
 namespace blockrelay {
 
@@ -10,8 +11,10 @@ namespace blockrelay {
 /// Thread safety: any thread may submit.
 class WorkerPool {
  public:
-  /// Throws std::system_error if a thread cannot start.
-  WorkerPool(const char* thread_name, std::size_t thread_count);
+  /// Throws std::system_error if a thread cannot start. With core_index, the threads run only on
+  /// that core.
+  WorkerPool(const char* thread_name, std::size_t thread_count,
+             std::optional<std::size_t> core_index = {});
   ~WorkerPool();
 
   /// Tasks start in order of submission. task must not throw.

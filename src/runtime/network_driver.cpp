@@ -44,7 +44,7 @@ void NetworkDriver::run_engine(Engine& engine, Transport& transport) {
   while (!is_stop_requested_) {
     // On a saturated host, prompt wake-ups only make the batches smaller.
     const TimeSlice required_slice =
-        transport.get_host_load().is_overloaded(now_) ? TimeSlice::kDefault : TimeSlice::kShort;
+        transport.get_host_load().is_overloaded(now_) ? TimeSlice::kWorker : TimeSlice::kShort;
     if (std::exchange(time_slice, required_slice) != required_slice) set_time_slice(required_slice);
     const Wait wait = get_next_wait();
     const auto select_descriptor = [&](int descriptor) {
