@@ -93,7 +93,7 @@ std::vector<OperatorWarning> NodeEngine::list_warnings(TimePoint now) const {
         {WarningKind::kRevokedProducer,
          fmt::format(
              "producer={} is configured but not in the ledger's set at the next height, so a "
-             "data directory without the file producer-limits would trust "
+             "node without this commit log would trust "
              "it again; remove the option, unless the chain has its blocks "
              "above the checkpoint",
              to_hex(revoked->key))});

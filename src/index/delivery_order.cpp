@@ -15,7 +15,7 @@ class CommitPlanner {
   CommitPlan create_plan() && {
     plan_.discarded_ids = request_.discarded_ids;
     plan_.headers = request_.due_headers;
-    // Only an earlier release, or a rebuilt index, can have held a block before its parent's
+    // Only an earlier release, or a recovery, can have held a block before its parent's
     // header.
     plan_.has_rejected_blocks =
         request_.has_waiting_blocks && store_.get_totals().max_refused_height > 0 &&

@@ -15,6 +15,8 @@ constexpr std::string_view kCheckpointRecord = "checkpoint";
 constexpr std::string_view kConfirmedCheckpointRecord = "confirmed_checkpoint";
 /// The result of GrowthLimiter::poll_record.
 constexpr std::string_view kGrowthLevelsRecord = "growth_levels";
+/// The SHA-256 of the latest file `producer-limits` that an index of version 0.5.0 knew.
+constexpr std::string_view kLimitsDigestRecord = "producer_limits_digest";
 /// The number of undone prunes and rejections.
 constexpr std::string_view kUndoCountRecord = "undo_count";
 

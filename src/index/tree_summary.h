@@ -13,7 +13,7 @@ struct Gap {
   std::set<PublicKey> producer_keys;
   /// False if the block is invalid, pruned, rejected or delivered.
   bool is_needed = false;
-  /// False only below an orphan that an earlier release, or a rebuild of the index, has held.
+  /// False only below an orphan that an earlier release, or a recovery, has held.
   bool has_header = false;
 };
 

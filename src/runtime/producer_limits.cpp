@@ -14,9 +14,6 @@
 namespace blockrelay {
 namespace {
 
-/// The SHA-256 of the latest file that an index of version 0.5.0 knew.
-constexpr std::string_view kLimitsDigestRecord = "producer_limits_digest";
-
 using RangesByKey = std::map<PublicKey, std::vector<Producer>>;
 
 RangesByKey parse_limits(const std::string& path, const std::string& text) {

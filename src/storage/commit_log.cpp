@@ -9,8 +9,8 @@ namespace {
 
 constexpr std::string_view kCommitLogSuffix = ".commits";
 constexpr const char* kSnapshotName = "/commits.new";
-/// About 500 decisions on a full disk.
-constexpr std::uint64_t kSpareCommitBytes = 2 << 20;
+/// Covers the commits of a start that follows an upgrade or a repair on a full disk.
+constexpr std::uint64_t kInitialSpareBytes = 128 << 10;
 constexpr std::uint64_t kCommitLogExtensionBytes = 256 << 10;
 
 }  // namespace
@@ -62,7 +62,7 @@ void CommitLog::rewrite_last_frame() {
 }
 
 void CommitLog::allocate_spare_space() {
-  extend_file(writer_.get_offset() + kSpareCommitBytes + kCommitLogExtensionBytes);
+  extend_file(writer_.get_offset() + kSpareBytes + kCommitLogExtensionBytes);
 }
 
 void CommitLog::extend_file(std::uint64_t byte_count) {
@@ -80,10 +80,10 @@ CommitLog::End CommitLog::write_frame(File& file, FrameWriter writer, std::uint6
   return {writer, commit_id};
 }
 
-void CommitLog::write_commit(std::uint64_t commit_id, ByteSpan rows, bool may_use_spare_space) {
+void CommitLog::write_commit(std::uint64_t commit_id, ByteSpan rows, std::uint64_t spare_bytes) {
   const std::uint64_t end = writer_.get_offset() + get_frame_bytes(sizeof(commit_id) + rows.size());
-  if (end + (may_use_spare_space ? 0 : kSpareCommitBytes) > allocated_bytes_)
-    extend_file(end + (may_use_spare_space ? 0 : kSpareCommitBytes + kCommitLogExtensionBytes));
+  if (end + spare_bytes > allocated_bytes_)
+    extend_file(end + spare_bytes + (spare_bytes == kSpareBytes ? kCommitLogExtensionBytes : 0));
   unconfirmed_end_ = End{};  // A failed write may have taken effect.
   unconfirmed_end_ = write_frame(*file_, writer_, commit_id, rows);
   file_->sync_data();
@@ -116,9 +116,9 @@ void CommitLog::write_snapshot_frame(std::uint64_t commit_id, ByteSpan rows) {
   }
   snapshot_end_ = write_frame(*snapshot_file_, snapshot_end_.writer, commit_id, rows);
   if (commit_id == 0) return;
-  // The replacement must not lose the space for decisions.
-  if (last_commit_id_ == commit_id)
-    snapshot_file_->allocate_space(snapshot_end_.writer.get_offset() + kSpareCommitBytes);
+  // A compaction must not lose the space for decisions.
+  snapshot_file_->allocate_space(snapshot_end_.writer.get_offset() +
+                                 (commit_id == last_commit_id_ ? kSpareBytes : kInitialSpareBytes));
   snapshot_file_->sync_data();
 }
 

@@ -14,6 +14,11 @@ constexpr std::string_view kCommitLogMagic = "blockrelay/commits/v1\n";
 /// Thread safety: one caller at a time.
 class CommitLog {
  public:
+  /// The allocated space that the other commits leave to decisions, of which they leave
+  /// kReclaimBytes to those that free space. A small commit takes 4 KiB.
+  static constexpr std::uint64_t kSpareBytes = 3 << 20;
+  static constexpr std::uint64_t kReclaimBytes = 1 << 20;
+
   using FrameVisitor = std::function<void(std::uint64_t commit_id, ByteSpan rows)>;
 
   /// Finds the file, or names a new one after random_id. Throws StorageError if there are several.
@@ -36,7 +41,8 @@ class CommitLog {
   /// Takes the disk space that decisions need.
   void allocate_spare_space();
   /// Writes and syncs a commit, which discard_unconfirmed_commit removes until confirm_commit.
-  void write_commit(std::uint64_t commit_id, ByteSpan rows, bool may_use_spare_space);
+  /// Throws StorageError unless spare_bytes of allocated space can follow it.
+  void write_commit(std::uint64_t commit_id, ByteSpan rows, std::uint64_t spare_bytes);
   void confirm_commit();
   /// Must succeed before each commit. Afterwards, a power loss leaves exactly the confirmed ones.
   void discard_unconfirmed_commit();

@@ -15,7 +15,7 @@ namespace blockrelay {
 /// SQLite reports EIO as corruption too.
 constexpr std::string_view kIndexRepairAdvice =
     "a transient read error has the same symptom, so check the disk and restart first; if it "
-    "persists, move the index and its -wal file away, and the node will rebuild it";
+    "persists, move the index and its -wal file away to rebuild it";
 
 class DamagedIndexError : public StorageError {
  public:

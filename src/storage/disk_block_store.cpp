@@ -21,6 +21,8 @@ constexpr std::string_view kRemovalRecord = "pending_removals";
 /// The node can do without these records. A start or a decision may need any other, and must work
 /// on a full disk.
 UpdateKind get_record_kind(std::string_view name) {
+  if (name == kConfirmedCheckpointRecord || name == kLimitsDigestRecord)
+    return UpdateKind::kReclaim;
   const bool is_optional = name == kCursorsRecord || name == kHeaderCursorsRecord ||
                            name == kAddressBookRecord || name == kGrowthLevelsRecord;
   return is_optional ? UpdateKind::kRecord : UpdateKind::kDecision;
@@ -40,7 +42,7 @@ DiskBlockStore::DiskBlockStore(const DiskStoreOptions& options, FileSystem& file
       if (writer.read_record(kAdoptionRecord).empty()) return;
       adopt_block_files(directory_, *this, options.chain_id);
       remove_format_4_files(file_system, options.data_directory);
-      writer.write_record(UpdateKind::kDecision, kAdoptionRecord, {});
+      writer.write_record(UpdateKind::kReclaim, kAdoptionRecord, {});
     });
   } catch (const UnreadableDataError& error) {
     throw StorageError(fmt::format("{}; {}", error.what(), kUnreadableFileAdvice));
@@ -142,7 +144,7 @@ void DiskBlockStore::append_events(std::span<const BlockEvent> events,
   std::vector<BlockId> unused_ids;
   // Start-up's adoption must work on a full disk.
   const UpdateKind kind = events.empty() ? UpdateKind::kRecord : UpdateKind::kSave;
-  get_writer().update_index(pool_log_ ? kind : UpdateKind::kDecision, [&](IndexUpdater& updater) {
+  get_writer().update_index(pool_log_ ? kind : UpdateKind::kReclaim, [&](IndexUpdater& updater) {
     unused_ids = updater.append_events(events, headers);
   });
   for (const BlockId& block_id : unused_ids) unused_files_.remove_block(block_id);
@@ -154,35 +156,35 @@ void DiskBlockStore::discard_block(const BlockId& block_id) {
   if (!has_contents(block_id)) unused_files_.remove_block(block_id);
 }
 
-void DiskBlockStore::commit_decision(const std::function<void(IndexUpdater&)>& update,
-                                     bool may_undo) {
-  const auto lock = may_undo ? std::unique_lock(garbage_mutex_) : std::unique_lock<std::mutex>();
-  get_writer().update_index(UpdateKind::kDecision, update);
-}
-
 void DiskBlockStore::set_head(const BlockId& head_id, const std::optional<BlockId>& finalized_id) {
-  commit_decision([&](IndexUpdater& updater) { updater.set_head(head_id, finalized_id); });
+  get_writer().update_index(UpdateKind::kDecision, [&](IndexUpdater& updater) {
+    updater.set_head(head_id, finalized_id);
+  });
 }
 
 void DiskBlockStore::reject_block(const BlockId& block_id) {
-  commit_decision([&](IndexUpdater& updater) { updater.reject_block(block_id); });
+  get_writer().update_index(UpdateKind::kReclaim,
+                            [&](IndexUpdater& updater) { updater.reject_block(block_id); });
 }
 
 void DiskBlockStore::undo_rejection(const BlockId& block_id) {
-  commit_decision([&](IndexUpdater& updater) { updater.undo_rejection(block_id); },
-                  /*may_undo=*/true);
+  const std::lock_guard lock(garbage_mutex_);
+  get_writer().update_index(UpdateKind::kDecision,
+                            [&](IndexUpdater& updater) { updater.undo_rejection(block_id); });
 }
 
 void DiskBlockStore::set_prune_height(std::uint64_t below_height) {
-  const std::uint64_t previous_height = get_totals().prune_height;
-  record_prune_height(previous_height);
-  commit_decision([&](IndexUpdater& updater) { updater.set_prune_height(below_height); },
-                  /*may_undo=*/below_height < previous_height);
-  has_new_prune_ = below_height >= previous_height;
+  record_prune_height(get_totals().prune_height);
+  const bool is_undo = below_height < get_totals().prune_height;
+  const auto lock = is_undo ? std::unique_lock(garbage_mutex_) : std::unique_lock<std::mutex>();
+  get_writer().update_index(is_undo ? UpdateKind::kDecision : UpdateKind::kReclaim,
+                            [&](IndexUpdater& updater) { updater.set_prune_height(below_height); });
+  has_new_prune_ = !is_undo;
 }
 
 void DiskBlockStore::set_root(const BlockReference& root) {
-  commit_decision([&](IndexUpdater& updater) { updater.set_root(root); });
+  get_writer().update_index(UpdateKind::kReclaim,
+                            [&](IndexUpdater& updater) { updater.set_root(root); });
 }
 
 bool DiskBlockStore::collect_garbage() {
@@ -190,7 +192,7 @@ bool DiskBlockStore::collect_garbage() {
   const Bytes previous_record = get_writer().read_record(kRemovalRecord);
   if (!previous_record.empty()) directory_.sync_names();
   std::vector<BlockId> block_ids;
-  commit_decision([&](IndexUpdater& updater) {
+  get_writer().update_index(UpdateKind::kReclaim, [&](IndexUpdater& updater) {
     block_ids = updater.release_garbage();
     Bytes record = unused_files_.serialize_failed_removals();
     for (const BlockId& block_id : block_ids) WireWriter(record).write_bytes(block_id);

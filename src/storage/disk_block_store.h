@@ -57,7 +57,6 @@ class DiskBlockStore final : public IndexReader {
   /// Calls a member function of the block's BlockContents.
   auto read_block_file(const BlockId& block_id, auto read_function, auto... arguments);
   void compare_files_with_index();
-  void commit_decision(const std::function<void(IndexUpdater&)>& update, bool may_undo = false);
 
   WriteMeter write_meter_{[] { return std::chrono::steady_clock::now(); }};
   PoolLogFiles log_files_;

@@ -51,16 +51,16 @@ IndexWriter::IndexWriter(const DiskStoreOptions& options, FileSystem& file_syste
   if (std::ranges::equal(read_record(kOwnerRecord), to_byte_span(owner))) return;
   // The node must start on a full disk. The next start repeats this.
   try_storage_operation(
-      [&] { write_record(UpdateKind::kDecision, kOwnerRecord, to_byte_span(owner)); });
+      [&] { write_record(UpdateKind::kReclaim, kOwnerRecord, to_byte_span(owner)); });
 }
 
 void IndexWriter::open_index(bool repairs_log) {
   log_.discard_snapshot();
-  std::exception_ptr index_error;
+  std::string index_error;
   try {
     index_.emplace(file_system_, index_path_);
-  } catch (const DamagedIndexError&) {
-    index_error = std::current_exception();
+  } catch (const DamagedIndexError& error) {
+    index_error = error.what();
   }
   const std::uint64_t format_version = index_ ? index_->read_format_version() : 0;
   if (format_version < kFormatVersion && (format_version > 0 || !log_.has_file()))
@@ -74,7 +74,10 @@ void IndexWriter::open_index(bool repairs_log) {
     is_index_in_log |= commit_id != 0 && commit_id == index_commit_id;
   });
   // The index may be the only copy, and SQLite reports a read error as damage.
-  if (index_error && !is_intact) std::rethrow_exception(index_error);
+  if (!index_ && !is_intact) {
+    throw StorageError(index_error +
+                       "; without an intact commit log, a rebuild also needs `blockrelay recover`");
+  }
   const std::uint64_t log_commit_id = log_.get_last_commit_id();
   if (!repairs_log) check_log(is_intact, index_commit_id > log_commit_id, format_version == 0);
   next_commit_id_ = std::max({index_commit_id, log_commit_id, options_.initial_log_sequence}) + 1 +

@@ -19,6 +19,12 @@ constexpr std::size_t kReserveBytes = 2 << 20;
 constexpr std::size_t kCompactionStepsPerMargin = 32;
 constexpr std::uint64_t kCompactionRetryCommitCount = 256;
 
+std::uint64_t get_required_spare_bytes(IndexWriter::UpdateKind kind) {
+  if (kind == IndexWriter::UpdateKind::kReclaim) return 0;
+  return kind == IndexWriter::UpdateKind::kDecision ? CommitLog::kReclaimBytes
+                                                    : CommitLog::kSpareBytes;
+}
+
 }  // namespace
 
 IndexTotals IndexWriter::get_totals() {
@@ -101,7 +107,7 @@ void IndexWriter::run_with_reserve(const std::function<void()>& operation) {
 }
 
 void IndexWriter::run_transaction(UpdateKind kind, const std::function<void()>& body) {
-  if (kind != UpdateKind::kDecision) return commit_rows(kind, body);
+  if (kind < UpdateKind::kDecision) return commit_rows(kind, body);
   run_with_reserve([&] { commit_rows(kind, body); });
 }
 
@@ -119,9 +125,9 @@ void IndexWriter::commit_rows(UpdateKind kind, const std::function<void()>& body
       if (rows.empty()) return;
       database.run_update("UPDATE last_commit SET commit_id = ?", next_commit_id_);
       const std::uint64_t page_count = database.read_integer("PRAGMA page_count");
-      const bool may_use_spare_space = kind == UpdateKind::kDecision;
-      if (page_count > initial_page_count) index_->allocate_pages(page_count, may_use_spare_space);
-      log_.write_commit(next_commit_id_++, rows, may_use_spare_space);
+      if (page_count > initial_page_count)
+        index_->allocate_pages(page_count, /*may_use_spare_space=*/kind >= UpdateKind::kDecision);
+      log_.write_commit(next_commit_id_++, rows, get_required_spare_bytes(kind));
     });
   } catch (...) {
     try_storage_operation([&] { log_.discard_unconfirmed_commit(); });

@@ -23,6 +23,8 @@ class IndexWriter {
     kRecord,
     /// May use the spare space, so it works on a full disk.
     kDecision,
+    /// Frees space, or is needed for a start. May use the log's spare space to its end.
+    kReclaim,
   };
 
   /// Locks the directories, and brings the index up to date with the log. If the log is missing,

@@ -10,11 +10,12 @@ namespace blockrelay {
 
 void recover_store(const std::string& data_directory, FileSystem& file_system) {
   IndexWriter({data_directory}, file_system, /*repairs_log=*/true)
-      .write_record(IndexWriter::UpdateKind::kDecision, kAdoptionRecord, Bytes{1});
+      .write_record(IndexWriter::UpdateKind::kReclaim, kAdoptionRecord, Bytes{1});
 }
 
 void wipe_store(const std::string& data_directory, bool keeps_blocks, FileSystem& file_system) {
-  IndexWriter writer({data_directory}, file_system, /*repairs_log=*/true);
+  // A repair could lose a revocation, or mistake an unmounted directory for an empty one.
+  IndexWriter writer({data_directory}, file_system);
   // The files go first, because the disk may be full.
   std::vector<std::string> paths;
   for (const std::string& directory : {data_directory + "/blocks", data_directory + "/pool"}) {

@@ -270,18 +270,23 @@ TEST_F(CommitLogTest, CompactionBoundsTheLog) {
   EXPECT_TRUE(dump_store(*store) == expected);
 }
 
-TEST_F(CommitLogTest, FullDiskAllowsDecisionsWithoutACompaction) {
+TEST_F(CommitLogTest, FullDiskAllowsAPruneAfterAnyNumberOfOtherDecisions) {
   margin_bytes = 0;
   open_store();
   write_history();
   store->write_block(chain[1]);
-  for (std::size_t index = 0; index < 400; ++index) {
+  std::size_t head_count = 0;
+  for (bool is_accepted = true; is_accepted; head_count += is_accepted) {
     // Another program takes all space, including that of the reserve.
     disk->remove_file("/data/reserved-space");
     disk->remove_file("/data/blocks/commits.new");
     disk->set_capacity(0);
-    store->set_head(chain[index % 2]->block_id, {});
+    is_accepted =
+        try_storage_operation([&] { store->set_head(chain[head_count % 2]->block_id, {}); });
   }
+  EXPECT_GE(head_count, 500U);
+  store->prune_blocks(3);
+  EXPECT_FALSE(has_file(chain[1]));
   const StoreDump expected = dump_store(*store);
   disk->lose_power();
   store.reset();
@@ -341,6 +346,25 @@ TEST_F(CommitLogTest, InterruptedWipeOrRecoveryKeepsTheProducers) {
       ASSERT_EQ(store->find_event_cursor(event_id).has_value(), command_index == 2);
     }
   }
+}
+
+TEST_F(CommitLogTest, WipeRefusesALogThatMayLackARevocation) {
+  write_history();
+  flip_log_bit(list_frame_ends().at(2));
+  delete_index();
+  const auto wipe = [&] { wipe_store("/data", /*keeps_blocks=*/false, *disk); };
+  EXPECT_TRUE(throws_error<StorageError>(wipe, "blockrelay recover"));
+  EXPECT_TRUE(has_file(chain[1]));
+}
+
+TEST_F(CommitLogTest, RecoveredStoreStartsOnAFullDisk) {
+  write_history();
+  flip_log_bit(0);
+  recover_store("/data", *disk);
+  disk->set_capacity(0);
+  open_store();
+  store->prune_blocks(3);
+  EXPECT_FALSE(has_file(chain[1]));
 }
 
 TEST_F(CommitLogTest, RecordGrowsOnlyByTheAppendedBytes) {

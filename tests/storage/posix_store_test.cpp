@@ -239,7 +239,7 @@ TEST_F(PosixStore, RecoveryHoldsOnlyValidFilesAndNeverReplacesTheOnlyIndex) {
   fs::remove(CommitLog(get_posix_file_system(), data_path + "/blocks", 0).get_path());
   fs::remove(index_path + "-wal");
   fs::resize_file(index_path, 10'000);
-  EXPECT_TRUE(throws_error<StorageError>([&] { reopen_store(); }, "rebuild it"));
+  EXPECT_TRUE(throws_error<StorageError>([&] { reopen_store(); }, "blockrelay recover"));
   EXPECT_TRUE(throws_error<StorageError>([&] { recover_store(data_path); }, "rebuild it"));
   fs::remove(index_path);
   flip_bit(get_block_path(chain[3]), 5'000);

@@ -23,7 +23,7 @@ MAX_GROWTH_BYTES_PER_BLOCK = 300
 INDEX_SLACK_BYTES = 64 << 10
 MAX_WRITE_AHEAD_LOG_BYTES = 16 << 20
 # Twice the margin of a compaction, and the preallocated space.
-COMMIT_LOG_SLACK_BYTES = 35 << 20
+COMMIT_LOG_SLACK_BYTES = 36 << 20
 
 
 def _count_block_files(relay: RecordedRelay) -> int | None:
