@@ -4,8 +4,8 @@
 
 namespace blockrelay {
 
-BlockEncoder::BlockEncoder(BlockPtr block, std::size_t pool_transaction_count)
-    : BlockEncoder(block, choose_short_id_format(*block, pool_transaction_count)) {
+BlockEncoder::BlockEncoder(BlockPtr block, const ReceiverProfile& receivers)
+    : BlockEncoder(block, choose_short_id_format(*block, receivers)) {
   manifest_ = serialize_manifest(*block_, format_, check_matrix_ ? &*check_matrix_ : nullptr);
   layout_.manifest_bytes = manifest_.size();
   layout_.manifest_hash = compute_sha256({manifest_});
@@ -16,9 +16,9 @@ BlockEncoder::BlockEncoder(BlockPtr block, const ShortIdFormat& format)
   if (format_.is_checked) check_matrix_ = build_check_matrix(*block_);
 }
 
-// The size of the producer's pool changes the width of the short IDs, but not the body's symbols.
+// The ReceiverProfile changes the short IDs, but not the body's symbols.
 BlockEncoder BlockEncoder::create_body_encoder(BlockPtr block) {
-  const ShortIdFormat format = choose_short_id_format(*block, /*pool_transaction_count=*/0);
+  const ShortIdFormat format = choose_short_id_format(*block);
   return {std::move(block), format};
 }
 

@@ -12,8 +12,7 @@ namespace blockrelay {
 /// take milliseconds, so they belong in jobs. Thread safety: immutable.
 class BlockEncoder {
  public:
-  /// The size of the producer's pool selects the width of the short IDs.
-  explicit BlockEncoder(BlockPtr block, std::size_t pool_transaction_count = 0);
+  explicit BlockEncoder(BlockPtr block, const ReceiverProfile& receivers = {});
   /// Omits the manifest, so the result encodes only StreamObject::kBody.
   static BlockEncoder create_body_encoder(BlockPtr block);
 

@@ -30,7 +30,7 @@ std::shared_ptr<const ShortIdIndex> SegmentGroup::find_index(
     index_.reset();  // The new index reuses its memory.
     index_ = std::make_shared<ShortIdIndex>(pool, format);
   }
-  return index_ && index_->supports_width(format.bit_count) ? index_ : nullptr;
+  return index_ && index_->supports_format(format) ? index_ : nullptr;
 }
 
 double SegmentGroup::estimate_miss_fraction(const PoolSnapshot& pool, ByteSpan sample) {

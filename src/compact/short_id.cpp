@@ -22,6 +22,12 @@ constexpr std::size_t kMinCheckedTransactionCount = 4'096;
 /// In mean list bytes per transaction. Below this range, check symbols would displace too much of
 /// the body; above it, the manifest is a small share of the stream.
 constexpr std::size_t kMinCheckedEntryBytes = 64, kMaxCheckedEntryBytes = 1'024;
+/// Anyone can grind transactions with given sorted bits and lengths. If all unrelated pool entries
+/// are ground, the keyed bits limit the ambiguous matches to this share.
+constexpr double kMaxGroundShare = 0.05;
+/// At least this many transactions share the sorted bits on average. Half as many would cost 0.4
+/// bits more for each transaction, and save a keyed bit only if the lengths are all equal.
+constexpr double kMinSortedRunLength = 4;
 /// Lengths that share a bucket count as equal, which can only widen the IDs.
 constexpr std::size_t kLengthBucketCount = 4'096;
 
@@ -37,6 +43,37 @@ double get_assumed_pool_count(const BlockBody& body, std::size_t pool_transactio
 unsigned round_up_width(double value_count, unsigned min_bit_count) {
   return static_cast<unsigned>(
       std::clamp<double>(std::ceil(std::log2(value_count)), min_bit_count, kMaxShortIdBits));
+}
+
+/// Returns the number of high bits in which consecutive IDs mostly agree. Each descent counts as a
+/// pass through all values, so a block of a few sorted runs has nearly as many as a sorted one.
+unsigned count_sorted_bits(std::span<const Hash> ids) {
+  const auto get_rank = [&](std::size_t index) {
+    return __builtin_bswap64(get_id_prefix(ids[index]));
+  };
+  // The IDs of a block in random order pass this limit within its first 64th.
+  const double max_distance = std::ldexp(ids.size() / kMinSortedRunLength, 64 - 5);
+  double distance = 1;
+  for (std::size_t index = 1; index < ids.size() && distance <= max_distance; ++index) {
+    distance += static_cast<double>(get_rank(index) - get_rank(index - 1));
+  }
+  if (distance > max_distance) return 0;
+  return std::min<double>(5 + std::log2(max_distance / distance), kMaxSortedBits);
+}
+
+void add_sorted_bits(ShortIdFormat& format, const Block& block, double pool_count) {
+  const unsigned sorted_bit_count = count_sorted_bits(block.body.transaction_ids);
+  if (sorted_bit_count == 0) return;
+  const double list_count =
+      block.body.get_transaction_count() /
+      (is_segment(block.header) ? read_segment_extent(block.header).list_share : 1);
+  const double ground_ratio = std::max(1.0, pool_count / list_count - 1);
+  const unsigned bit_count = std::max(
+      format.bit_count, sorted_bit_count + round_up_width(ground_ratio / kMaxGroundShare, 1));
+  // The sorted bits cost about one.
+  if (bit_count > kMaxShortIdBits || bit_count - sorted_bit_count + 1 >= format.bit_count) return;
+  format.bit_count = bit_count;
+  format.sorted_bit_count = sorted_bit_count;
 }
 
 }  // namespace
@@ -68,22 +105,24 @@ unsigned choose_short_id_bits(const BlockBody& body, std::size_t pool_transactio
   return round_up_width(pair_count / kMaxFalseMatchProbability, kMinShortIdBits);
 }
 
-ShortIdFormat choose_short_id_format(const Block& block, std::size_t pool_transaction_count) {
+ShortIdFormat choose_short_id_format(const Block& block, const ReceiverProfile& receivers) {
   const BlockBody& body = block.body;
   const std::size_t count = body.get_transaction_count(), list_bytes = body.get_list().size();
   if (count < kMinCheckedTransactionCount || list_bytes < kMinCheckedEntryBytes * count ||
       list_bytes > kMaxCheckedEntryBytes * count) {
-    return {block.block_id, choose_short_id_bits(body, pool_transaction_count)};
+    return {block.block_id, choose_short_id_bits(body, receivers.pool_transaction_count)};
   }
-  const double equal_length_count =
-      get_assumed_pool_count(body, pool_transaction_count) * get_equal_length_probability(body);
+  const double pool_count = get_assumed_pool_count(body, receivers.pool_transaction_count);
+  const double equal_length_count = pool_count * get_equal_length_probability(body);
   // A false match passes its check value with a probability of 2^-kCheckValueBits.
   const double max_share =
       std::min(kMaxAmbiguousShare,
                std::ldexp(kMaxFalseMatchProbability, kCheckValueBits) / (kAssumedMissRate * count));
-  return make_short_id_format(
+  ShortIdFormat format = make_short_id_format(
       block, round_up_width(equal_length_count / max_share, kMinCheckedShortIdBits),
       /*is_checked=*/true);
+  if (receivers.supports_sorted_bits) add_sorted_bits(format, block, pool_count);
+  return format;
 }
 
 std::vector<std::uint64_t> compute_short_ids(const ShortIdFormat& format,
@@ -107,7 +146,7 @@ Bytes pack_short_ids(std::span<const std::uint64_t> short_ids, unsigned bit_coun
   std::uint64_t word = 0;
   unsigned word_bits = 0;
   for (const std::uint64_t short_id : short_ids) {
-    word |= short_id << word_bits;
+    word |= truncate_to_bits(short_id, bit_count) << word_bits;
     word_bits += bit_count;
     std::memcpy(output, &word, sizeof(word));
     output += word_bits / 8;

@@ -56,6 +56,7 @@ ShortIdIndex::ShortIdIndex(std::shared_ptr<const PoolSnapshot> pool, const Short
       segments_(*pool_),
       boundaries_(count_entries(segments_) + segments_.size()),
       key_bit_count_(format.bit_count - 1),
+      sorted_bit_count_(format.sorted_bit_count),
       multiplier_(generate_random_integer() | 1),
       home_bucket_count_(count_entries(*pool_) / kMeanBucketLoad + 1),
       buckets_(home_bucket_count_ + kMaxProbeCount - 1),
@@ -101,9 +102,14 @@ void ShortIdIndex::insert_entries(std::span<const KeyHash> hashes, std::size_t f
   };
   visit_with_prefetch(hashes, prefetch_bucket, [=](std::size_t index, KeyHash hash) {
     const auto [home_index, tag] = hash;
+    std::size_t hit_count = 0;
     for (std::size_t probe = home_index; probe < home_index + kMaxProbeCount; ++probe) {
-      if (slot_counts[probe] == kSlotCount) [[unlikely]]
+      if (slot_counts[probe] == kSlotCount) [[unlikely]] {
+        // Further entries of a key that counts as a miss would only displace those of other keys.
+        hit_count += std::popcount(find_tag(buckets[probe].tags, tag));
+        if (hit_count > kMaxHitCount) break;
         continue;
+      }
       const std::size_t slot = slot_counts[probe]++;
       buckets[probe].tags[slot] = tag;
       buckets[probe].positions[slot] = index % kPageEntryCount;

@@ -19,7 +19,9 @@ class ShortIdIndex {
 
   const std::shared_ptr<const PoolSnapshot>& get_pool() const { return pool_; }
   /// The segments of a list differ in their lengths, so they may differ in their widths too.
-  bool supports_width(unsigned bit_count) const { return bit_count >= key_bit_count_; }
+  bool supports_format(const ShortIdFormat& format) const {
+    return format.bit_count >= key_bit_count_ && format.sorted_bit_count == sorted_bit_count_;
+  }
   /// Like match_pool followed by load_candidates. format has the constructor's key.
   LoadedCandidates match_manifest(const ShortIdFormat& format,
                                   std::span<const std::uint64_t> short_ids,
@@ -56,6 +58,7 @@ class ShortIdIndex {
   UninitializedVector<std::uint32_t> boundaries_;
   /// A key has these high bits of the short ID, and the length.
   unsigned key_bit_count_;
+  unsigned sorted_bit_count_;
   /// Secret, because a producer can put any values in a manifest.
   std::uint64_t multiplier_;
   /// The first entry of each page, which is a run of up to 256 entries of one segment.

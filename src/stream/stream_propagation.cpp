@@ -75,18 +75,17 @@ class StreamPropagation final : public Propagation {
     if (block->header.transaction_count == 0) return start_producer(now, *block, {}, stream_key);
     publishes_.add_object(block, stream_key);
     const auto encoder = std::make_shared<std::optional<BlockEncoder>>();
-    job_runner_.submit_job({.kind = JobKind::kBuildManifest,
-                            .byte_count = block->header.get_list_bytes(),
-                            .run =
-                                [encoder, block, pool_count = get_pool_transaction_count_()] {
-                                  encoder->emplace(block, pool_count);
-                                },
-                            .complete =
-                                [this, encoder, block_id = block->block_id](TimePoint time) {
-                                  if (auto* publish = publishes_.find_object(block_id))
-                                    publish->encoder = {encoder, &**encoder};
-                                  start_due_publishes(time);
-                                }});
+    job_runner_.submit_job(
+        {.kind = JobKind::kBuildManifest,
+         .byte_count = block->header.get_list_bytes(),
+         .run = [encoder, block,
+                 receivers = get_receiver_profile()] { encoder->emplace(block, receivers); },
+         .complete =
+             [this, encoder, block_id = block->block_id](TimePoint time) {
+               if (auto* publish = publishes_.find_object(block_id))
+                 publish->encoder = {encoder, &**encoder};
+               start_due_publishes(time);
+             }});
   }
 
   bool should_stream_segments() const override {
@@ -308,6 +307,14 @@ class StreamPropagation final : public Propagation {
 
   bool can_carry_segments(LinkId link_id) const {
     return transport_.get_link_statistics(link_id).wire_version >= kMinSegmentWireVersion;
+  }
+
+  ReceiverProfile get_receiver_profile() const {
+    ReceiverProfile receivers{get_pool_transaction_count_()};
+    // Segments and sorted bits came with the same wire version.
+    router_.visit_links(
+        [&](LinkId link_id) { receivers.supports_sorted_bits &= can_carry_segments(link_id); });
+    return receivers;
   }
 
   bool can_carry_stream(LinkId link_id, const BlockStream& stream) const {

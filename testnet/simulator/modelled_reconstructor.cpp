@@ -113,7 +113,7 @@ class ModelledReconstructor final : public Reconstructor {
   void create_checker(const PoolSnapshot& pool) {
     // The producer's pool is assumed to have the size of this node's.
     const std::size_t pool_entry_count = count_entries(pool);
-    const ShortIdFormat format = choose_short_id_format(*entry_.block, pool_entry_count);
+    const ShortIdFormat format = choose_short_id_format(*entry_.block, {pool_entry_count});
     stream_.has_check_symbols = format.is_checked;
     if (format.is_checked) checker_.emplace(entry_, format, pool_entry_count, missing_indexes_);
     has_false_match_ = draw_false_match(entry_, format, pool_entry_count, missing_indexes_);

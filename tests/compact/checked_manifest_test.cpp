@@ -104,7 +104,7 @@ TEST(FalseMatch, ManyAreRepairedInABlockOfSeveralSegments) {
 }
 
 TEST_F(CheckedManifest, AProducerWithALargePoolUsesWiderShortIds) {
-  const BlockEncoder producer(block, /*pool_transaction_count=*/4'000'000);
+  const BlockEncoder producer(block, ReceiverProfile{.pool_transaction_count = 4'000'000});
   EXPECT_GT(producer.get_format().bit_count, encoder.get_format().bit_count);
 }
 

@@ -60,7 +60,7 @@ TEST(ShortId, FalseMatchRarelyPassesTheCheckValuesOfALargeBlock) {
       block.body.offsets.push_back(block.body.offsets.back() + 100 + index % 256);
     }
     const ShortIdFormat format =
-        choose_short_id_format(block, /*pool_transaction_count=*/3'000'000);
+        choose_short_id_format(block, {.pool_transaction_count = 3'000'000});
     ASSERT_TRUE(format.is_checked);
     const double probability = std::ldexp(0.05 * count * 3e6 / 256, -16 - int(format.bit_count));
     EXPECT_LE(probability, 0.005) << "count=" << count;

@@ -40,7 +40,7 @@ TEST(ModelledReconstructor, DecodesTwiceAfterAFalseMatchAtTheComputedRate) {
     EXPECT_FALSE(result.stream.is_decoder_prepared);
     EXPECT_EQ(reconstructor->run_step({.decodes_body = true}).block, block);
   }
-  const ShortIdFormat format = choose_short_id_format(*block, pool_ids.size());
+  const ShortIdFormat format = choose_short_id_format(*block, {pool_ids.size()});
   const double expected_count = kTrialCount * kMissingCount * entry.equal_length_probability *
                                 pool_ids.size() / std::exp2(format.bit_count);
   ASSERT_GT(expected_count, 20);
