@@ -75,6 +75,9 @@ void check_manifest_input(ByteSpan input) {
 std::vector<Bytes> make_manifest_seeds() {
   return {serialize_manifest(*get_seed_block(),
                              ShortIdFormat{get_seed_block()->block_id, 16, /*is_checked=*/true}),
+          serialize_manifest(
+              *get_seed_block(),
+              ShortIdFormat{get_seed_block()->block_id, 16, true, {}, /*sorted_bit_count=*/1}),
           serialize_manifest(*get_seed_block(), kMinShortIdBits + 1),
           serialize_manifest(*get_seed_block(), kMaxShortIdBits)};
 }

@@ -100,4 +100,4 @@ the mean stripe. Trees for all of 500 producers would need 30 times the idle tra
   and ended after 1,075 ms, against a limit of 430 that assumes a start with the header. Requests that wait at the peers would save one round trip, and serving matched but unverified
   transactions 250 ms more; neither was built. Coded symbols would start no sooner, and need a full decoding.
 - **A TCP flow's standing queue** delays every stripe that passes its node, by up to ten times the round trips of a regional network. The limit's shortest paths avoid such nodes.
-- **The sorted manifest** was not built. It would remove 43% of a manifest whose near removal had gained 11%.
+- **The manifest** is shorter only for [sorted blocks](sorted-blocks.md).

@@ -1,6 +1,5 @@
 #include <gtest/gtest.h>
 
-#include "block/merkle.h"
 #include "compact/segment_group.h"
 #include "tests/compact/harness/assembly_harness.h"
 
@@ -10,12 +9,7 @@ namespace {
 struct SortedManifest : testing::Test {
   static constexpr std::size_t kCount = 8'000;
 
-  SortedManifest() {
-    std::map<Hash, Bytes> by_id;
-    for (Bytes& transaction : make_random_transactions(random, kCount, 100, 103))
-      by_id.emplace(compute_transaction_id(transaction), std::move(transaction));
-    for (auto& [id, transaction] : by_id) transactions.push_back(std::move(transaction));
-  }
+  SortedManifest() { sort_by_transaction_id(transactions); }
 
   /// Returns the manifest's bytes over those of a manifest without sorted bits.
   static double check_round_trip(const BlockPtr& block) {
@@ -32,7 +26,7 @@ struct SortedManifest : testing::Test {
   }
 
   TestRandom random{1};
-  std::vector<Bytes> transactions;
+  std::vector<Bytes> transactions = make_random_transactions(random, kCount, 100, 103);
 };
 
 TEST_F(SortedManifest, IsShorterForSortedRunsAndUnchangedForOtherOrders) {
@@ -41,7 +35,7 @@ TEST_F(SortedManifest, IsShorterForSortedRunsAndUnchangedForOtherOrders) {
   EXPECT_LT(check_round_trip(make_test_block(std::span(transactions).subspan(2'000, 4'096))), 0.7);
   // A ledger may put one transaction first.
 
-  std::rotate(transactions.begin(), transactions.begin() + 5000, transactions.begin() + 5001);
+  std::rotate(transactions.begin(), transactions.begin() + 5'000, transactions.begin() + 5'001);
   EXPECT_LT(check_round_trip(make_test_block(transactions)), 0.8);
   std::ranges::reverse(transactions);
   EXPECT_EQ(check_round_trip(make_test_block(transactions)), 1);

@@ -25,6 +25,24 @@ TEST_F(Stream, ForwardsSymbolsBeforeItCanDecode) {
   EXPECT_GT(forwarded_counts[SymbolDemand::Phase::kAwaitingBody], 100U);
 }
 
+TEST_F(Stream, ShortensTheManifestOfASortedBlockUnlessAPeerHasWireVersion2) {
+  std::vector<Bytes> transactions = make_random_transactions(random, 4'096, 64, 66);
+  sort_by_transaction_id(transactions);
+  std::map<WireVersion, std::size_t> manifest_bytes;
+  for (const WireVersion wire_version : {2, 3}) {
+    create_mesh(2, /*transaction_count=*/1);
+    block = make_test_block(transactions);
+    mesh->nodes[1].pool.add_transactions(make_transaction_list(std::span(transactions).subspan(9)));
+    for (MeshNode& node : mesh->nodes) node.statistics.wire_version = wire_version;
+    mesh->connect_all_nodes();
+    mesh->filter = [&](MeshDatagram& datagram) { return !read_payload(datagram).is_empty(); };
+    publish_block();
+    expect_block_at({1});
+    manifest_bytes[wire_version] = announcement.layout.manifest_bytes;
+  }
+  EXPECT_LT(manifest_bytes[3], 0.8 * manifest_bytes[2]);
+}
+
 TEST_F(Stream, OffersAndSubscriptionsCrossEveryHopBeforeAnySymbol) {
   create_mesh(5);
   for (const LinkId index : {0, 1, 2, 3}) mesh->connect_nodes(index, index + 1);

@@ -1,6 +1,9 @@
 #include "tests/support/blocks.h"
 
+#include <map>
+
 #include "block/body_builder.h"
+#include "block/merkle.h"
 #include "block/transaction_list.h"
 
 namespace blockrelay {
@@ -12,6 +15,16 @@ std::vector<Bytes> make_random_transactions(TestRandom& random, std::size_t tran
     transaction = make_random_bytes(random, min_bytes + random() % (max_bytes - min_bytes + 1));
   }
   return transactions;
+}
+
+void sort_by_transaction_id(std::vector<Bytes>& transactions) {
+  std::multimap<Hash, Bytes> by_id;
+  for (Bytes& transaction : transactions) {
+    const Hash id = compute_transaction_id(transaction);
+    by_id.emplace(id, std::move(transaction));
+  }
+  transactions.clear();
+  for (auto& [id, transaction] : by_id) transactions.push_back(std::move(transaction));
 }
 
 Bytes make_transaction_list(std::span<const Bytes> transactions) {

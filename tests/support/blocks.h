@@ -12,6 +12,7 @@ constexpr std::string_view kTestChainName = "test";
 std::vector<Bytes> make_random_transactions(TestRandom& random, std::size_t transaction_count,
                                             std::size_t min_bytes = 26,
                                             std::size_t max_bytes = 400);
+void sort_by_transaction_id(std::vector<Bytes>& transactions);
 Bytes make_transaction_list(std::span<const Bytes> transactions);
 
 /// Equal indexes give equal keys.
