@@ -90,7 +90,7 @@ void measure_stream_stages(benchmark::State& state) {
     std::ranges::copy(make_partial_pool(random, *block, 1, make_lognormal_transactions(seed)),
                       std::back_inserter(pool));
   }
-  const BlockEncoder encoder(block, count_entries(pool));
+  const BlockEncoder encoder(block, ReceiverProfile{count_entries(pool)});
   for (auto _ : state) {
     AssemblyHarness harness(block, pool);
     harness.assembly->start_stream(harness.now, encoder.get_layout());
@@ -128,7 +128,7 @@ struct EncodedSegment {
     set_header_commitment(header, segment.body);
     block = std::make_shared<Block>(
         Block{sign_header(header, make_test_key()), std::move(segment.body)});
-    const BlockEncoder encoder(block, pool_count);
+    const BlockEncoder encoder(block, ReceiverProfile{pool_count});
     layout = encoder.get_layout();
     manifest->resize(get_row_count(layout.manifest_bytes) * kSymbolBytes);
     body->resize(get_row_count(header.get_list_bytes()) / 8 * kSymbolBytes);

@@ -1,6 +1,8 @@
 """Networks that also run the previous release, whose program is $BLOCKRELAY_PREVIOUS_PROGRAM."""
 
+import hashlib
 import os
+import random
 import shutil
 import signal
 import subprocess
@@ -49,6 +51,24 @@ def test_every_block_reaches_every_node_during_a_rolling_upgrade(start_node):
     for node in nodes:
         assert {block_id: node.wait_for_transactions(block_id) for block_id in lists} == lists
         assert "banned" not in node.read_log()
+
+
+def test_sorted_block_crosses_nodes_that_cannot_parse_its_manifest(start_node):
+    nodes = []
+    for program in PROGRAM, PROGRAM, PREVIOUS_PROGRAM, PREVIOUS_PROGRAM, PROGRAM:
+        nodes.append(start_node(*nodes[-1:], launcher=(program,)))
+    generator = random.Random(1)
+    transactions = [generator.randbytes(100 + index % 100) for index in range(20_000)]
+    for node, peer_count in zip(nodes, (1, 2, 2, 2, 1), strict=True):
+        node.add_transactions(transactions[500:])
+        node.wait_for_status(ready=True, peer_count=peer_count)
+    transactions.sort(key=lambda data: hashlib.sha256(b"\0" + data).digest())
+    block_id = nodes[0].publish_block(transactions)
+    for node in nodes:
+        assert node.wait_for_transactions(block_id) == encode_list(transactions)
+        assert "banned" not in node.read_log()
+    summaries = [node.get_json("/v1/diagnostics")["blocks"][0] for node in nodes[1:3]]
+    assert [summary["fetched_transaction_count"] > 0 for summary in summaries] == [False, True]
 
 
 def test_mixed_network_restarts_without_a_timeout_and_serves_wiped_nodes(start_node):
