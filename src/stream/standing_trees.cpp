@@ -17,6 +17,14 @@ constexpr std::size_t kTreeMessageOverheadBytes = 160;
 /// A claimed uplink counts as at most this multiple of the median, or of the claimed mean.
 constexpr double kMaxRelativeUplink = 2;
 
+/// A producer whose turns are at most this many heights apart has frequent turns.
+constexpr std::uint64_t kMaxFrequentTurnDistance = 2 * kMaxTreeCount;
+
+/// previous_height is 0 if there was no turn.
+bool is_recent_turn(std::uint64_t previous_height, std::uint64_t height) {
+  return previous_height > 0 && height <= previous_height + kMaxFrequentTurnDistance;
+}
+
 int count_subscriptions(const TreeAdvertisement& advertisement) {
   return std::min(std::popcount(advertisement.subscribed), kMaxStandingStripeCount);
 }
@@ -69,24 +77,25 @@ void StandingTrees::handle_message(TimePoint now, LinkId link_id, ByteSpan messa
   Peer& peer = peers_.at(link_id);
   const std::tuple uplinks{parsed.uplink_kilobytes_per_second,
                            parsed.mean_uplink_kilobytes_per_second};
-  bool affects_all_trees = std::tie(peer.uplink, peer.mean_uplink) != uplinks;
+  if (std::tie(peer.uplink, peer.mean_uplink) != uplinks) schedule_likely_trees(now);
   std::tie(peer.uplink, peer.mean_uplink) = uplinks;
   for (const TreeUpdate& update : parsed.updates) {
     if (update.slot >= peer.received_slots.size()) peer.received_slots.resize(update.slot + 1);
     Slot& slot = peer.received_slots[update.slot];
+    const PublicKey previous_key = slot.beacon.producer_key;
     if (update.beacon) {
       if (!offer_beacon(now, *update.beacon)) {
         throw InputError("beacon of producer_key=" + to_hex(update.beacon->producer_key) +
                          " has an invalid signature");
       }
       slot.beacon = *update.beacon;
-      affects_all_trees = true;
     }
     update.apply_changes(slot.advertisement);
-    for (Tree& tree : trees_)
-      tree.needs_update |= tree.beacon.producer_key == slot.beacon.producer_key;
+    for (Tree& tree : trees_) {
+      const PublicKey& key = tree.beacon.producer_key;
+      tree.needs_update |= key == slot.beacon.producer_key || key == previous_key;
+    }
   }
-  if (affects_all_trees) schedule_all_trees(now);
   schedule_round(now);
 }
 
@@ -94,6 +103,15 @@ void StandingTrees::signal_turn(TimePoint now, const PublicKey& producer_key,
                                 std::uint64_t height) {
   if (has_signing_key(producer_key))
     add_own_beacon(now, sign_tree_beacon(height, *context_->producer_key));
+}
+
+void StandingTrees::handle_own_stream(TimePoint now, const PublicKey& producer_key,
+                                      std::uint64_t height) {
+  if (!has_signing_key(producer_key) || height <= own_turn_height_) return;
+  if (is_recent_turn(std::exchange(own_turn_height_, height), height) ||
+      trees_.size() < kMaxTreeCount || find_tree(producer_key) != nullptr) {
+    signal_turn(now, producer_key, height);
+  }
 }
 
 void StandingTrees::give_notice(TimePoint now, const TurnNotice& notice) {
@@ -134,7 +152,7 @@ void StandingTrees::refresh_trees(TimePoint now) {
       if (!offer_beacon(now, slot.beacon)) slot.beacon = {};
     }
   });
-  schedule_all_trees(now);
+  schedule_likely_trees(now);
 }
 
 bool StandingTrees::has_signing_key(const PublicKey& producer_key) const {
@@ -184,8 +202,8 @@ bool StandingTrees::offer_beacon(TimePoint now, const TreeBeacon& beacon) {
            own.second.height < beacon.height;
   });
   if (known_tree == nullptr || has_new_source) tree = {.ready_time = now + kMinTreeAge};
-  // The set of links that can carry the tree changes.
-  tree.needs_update |= tree.beacon.stream_key.has_value() != beacon.stream_key.has_value();
+  tree.has_frequent_turns = is_recent_turn(tree.beacon.height, beacon.height);
+  tree.needs_update = true;
   tree.beacon = beacon;
   return true;
 }
@@ -196,6 +214,16 @@ void StandingTrees::schedule_round(TimePoint now) {
 
 void StandingTrees::schedule_all_trees(TimePoint now) {
   for (Tree& tree : trees_) tree.needs_update = true;
+  schedule_round(now);
+}
+
+void StandingTrees::schedule_likely_trees(TimePoint now) {
+  for (Tree& tree : trees_) {
+    const std::uint64_t tip_height = context_->get_tip_height();
+    tree.needs_update |=
+        trees_.size() < kMaxTreeCount || tree.beacon.height > tip_height ||
+        (tree.has_frequent_turns && is_recent_turn(tree.beacon.height, tip_height));
+  }
   schedule_round(now);
 }
 
@@ -243,6 +271,7 @@ void StandingTrees::update_uplinks() {
 void StandingTrees::update_tree(TimePoint now, Tree& tree) {
   const bool is_own_tree = is_own_key(tree.beacon.producer_key);
   std::vector<TreeNeighbor> neighbors;
+  tree.revision = ++last_revision_;
   tree.subscription_count = 0;
   peers_.visit_entries([&](LinkId link_id, const Peer& peer) {
     if (!can_carry_tree(link_id, tree)) return;
@@ -265,6 +294,8 @@ std::size_t StandingTrees::send_changes(LinkId link_id, Peer& peer) {
   peer.sent_slots.resize(trees_.size());
   for (std::size_t slot = 0; slot < trees_.size(); ++slot) {
     const Tree& tree = trees_[slot];
+    Slot& sent = peer.sent_slots[slot];
+    if (std::exchange(sent.revision, tree.revision) == tree.revision) continue;
     const PublicKey& key = tree.beacon.producer_key;
     const StripeMask selected = tree.router.get_selected_stripes(link_id);
     TreeUpdate update{.slot = slot, .advertisement = {.paths = tree.router.get_paths()}};
@@ -281,7 +312,6 @@ std::size_t StandingTrees::send_changes(LinkId link_id, Peer& peer) {
       subscription_count =
           tree.subscription_count - count_subscriptions(peer.get_advertisement(key));
     }
-    Slot& sent = peer.sent_slots[slot];
     if (can_carry && sent.beacon.get_priority() != tree.beacon.get_priority())
       update.beacon = tree.beacon;
     advertisement.subscription_count =
@@ -291,7 +321,7 @@ std::size_t StandingTrees::send_changes(LinkId link_id, Peer& peer) {
     update.changed = find_stripes([&](std::uint32_t stripe) {
       return advertisement.paths[stripe] != sent.advertisement.paths[stripe];
     });
-    sent = {update.beacon.value_or(sent.beacon), advertisement};
+    sent = {update.beacon.value_or(sent.beacon), advertisement, tree.revision};
     message.updates.push_back(update);
   }
   if (message.updates.empty() && peer.sent_uplink == uplink_ &&

@@ -23,6 +23,9 @@ struct StandingLink {
 /// Selects the producers, runs a TreeRouter for each in rounds, and sends the changes to the peers
 /// within a byte budget. It is silent once the trees have converged. A tree is only a stream's
 /// initial state, so a false or stale one costs a timeout and never a block.
+/// Among more producers than trees, only one that gives notice or has frequent turns gets new
+/// trees, and only its trees are improved after a block. Rationale: the others would hardly ever be
+/// used.
 class StandingTrees {
  public:
   /// The arguments must outlive this object.
@@ -35,9 +38,10 @@ class StandingTrees {
   void remove_link(TimePoint now, LinkId link_id);
   /// Throws InputError.
   void handle_message(TimePoint now, LinkId link_id, ByteSpan message);
-  /// Call for a local block or draft. If this node has the producer's key, its trees get the
-  /// priority of height.
+  /// If this node has the producer's key, its trees get the priority of height.
   void signal_turn(TimePoint now, const PublicKey& producer_key, std::uint64_t height);
+  /// Call for each stream that this node produces.
+  void handle_own_stream(TimePoint now, const PublicKey& producer_key, std::uint64_t height);
   /// Makes this node the source of the producer's trees, even without its key.
   void give_notice(TimePoint now, const TurnNotice& notice);
   /// Call when a stream starts, which then has the links to itself.
@@ -64,10 +68,16 @@ class StandingTrees {
     TreeRouter router;
     int subscription_count = 0;
     bool needs_update = true;
+    /// The beacon followed the producer's previous one closely.
+    bool has_frequent_turns = false;
+    /// Differs after each update_tree, and among trees.
+    std::uint64_t revision = 0;
   };
   struct Slot {
     TreeBeacon beacon;
     TreeAdvertisement advertisement;
+    /// The Tree::revision that was last compared with a sent slot.
+    std::uint64_t revision = 0;
   };
   struct Peer {
     std::uint32_t uplink = 0, mean_uplink = 0;
@@ -90,6 +100,8 @@ class StandingTrees {
   bool offer_beacon(TimePoint now, const TreeBeacon& beacon);
   void schedule_round(TimePoint now);
   void schedule_all_trees(TimePoint now);
+  /// Schedules the trees whose producer is likely to publish soon.
+  void schedule_likely_trees(TimePoint now);
   void update_uplinks();
   void update_tree(TimePoint now, Tree& tree);
   /// Returns the bytes sent.
@@ -105,6 +117,9 @@ class StandingTrees {
   LinkMap<Peer> peers_;
   /// Indexed by slot.
   std::vector<Tree> trees_;
+  std::uint64_t last_revision_ = 0;
+  /// The height of the latest stream for the key of this node, or 0.
+  std::uint64_t own_turn_height_ = 0;
   /// In kB/s, as advertised.
   std::uint32_t uplink_ = 0, mean_uplink_ = 0;
   TimePoint round_deadline_ = kNoDeadline;

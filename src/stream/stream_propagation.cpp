@@ -365,7 +365,7 @@ class StreamPropagation final : public Propagation {
     StreamEntry& entry = add_stream(now, announcement, 0ms, nullptr, encoder != nullptr);
     if (encoder) entry.stream->start_encoding(job_runner_, encoder, stream_key);
     entry.finish_time = now;
-    trees_.signal_turn(now, header.header.producer_key, header.header.height);
+    trees_.handle_own_stream(now, header.header.producer_key, header.header.height);
     discard_old_streams(now);
   }
 

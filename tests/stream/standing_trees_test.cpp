@@ -38,7 +38,7 @@ struct StandingTreesTest : testing::Test {
     for (LinkId index = 0; index < kNodeCount; ++index) {
       ProducerContext context{{static_cast<std::uint8_t>(index)},
                               {},
-                              [] { return 0; },
+                              [this] { return tip_height; },
                               [this](const PublicKey& key, std::uint64_t) {
                                 return std::ranges::count(keys, key) > 0;
                               }};
@@ -132,6 +132,7 @@ struct StandingTreesTest : testing::Test {
 
   TestRandom random{1};
   TimePoint now;
+  std::uint64_t tip_height = 0;
   std::deque<TreeNode> nodes;
   std::vector<PublicKey> keys;
   std::function<void(LinkId sender, TreeMessage&)> alter_message;
@@ -294,6 +295,50 @@ TEST_F(StandingTreesTest, AProducerThatSignalsItsTurnReplacesAnother) {
   advance_time(30s);
   expect_converged_trees(producer);
   EXPECT_TRUE(nodes[producer].trees.has_own_trees(now, keys[producer]));
+}
+
+TEST_F(StandingTreesTest, OneOfManyProducersGetsTreesOnlyAfterFrequentTurns) {
+  create_network(kMaxTreeCount + 1);
+  advance_time(20s);
+  const LinkId producer = std::ranges::min_element(keys) - keys.begin();
+  // Each segment of a block is a stream.
+  for (const std::uint64_t height : {1, 1, 100, 110}) {
+    EXPECT_EQ(count_connected_stripes(producer, kNodeCount - 1), 0U) << "height=" << height;
+    nodes[producer].trees.handle_own_stream(now, keys[producer], tip_height = height);
+    advance_time(3s);
+  }
+  EXPECT_EQ(count_connected_stripes(producer, kNodeCount - 1), kMaxStripeCount);
+}
+
+TEST_F(StandingTreesTest, ABlockImprovesOnlyTheTreesOfLikelyProducers) {
+  constexpr LinkId kFrequent = 0, kNoticing = 1, kRare = 2, kDebtor = 20;
+  create_network(kMaxTreeCount);
+  tip_height = 100;
+  for (const auto& [producer, height] :
+       {std::pair{kFrequent, 90}, {kRare, 10}, {kFrequent, 99}, {kRare, 100}, {kNoticing, 101}}) {
+    nodes[producer].trees.signal_turn(now, keys[producer], height);
+    advance_time(2s);
+  }
+  advance_time(20s);
+  const auto count_attracted_stripes = [&](LinkId producer) {
+    int count = 0;
+    for (const auto& [peer, statistics] : nodes[kDebtor].links)
+      count += std::popcount(nodes[peer].trees.get_link(keys[producer], kDebtor).parent_stripes);
+    return count;
+  };
+  const int rare_count = count_attracted_stripes(kRare);
+  for (const LinkId producer : {kFrequent, kNoticing, kRare})
+    ASSERT_GT(count_attracted_stripes(producer), 0) << "producer=" << producer;
+  for (const auto& [peer, statistics] : nodes[kDebtor].links) {
+    StreamState state(now, 0, {});
+    state.links.push_back({.link_id = kDebtor, .failed_stripes = UINT16_MAX});
+    nodes[peer].history.record_stream(state);
+    nodes[peer].trees.refresh_trees(now);
+  }
+  advance_time(10s);
+  EXPECT_EQ(count_attracted_stripes(kFrequent), 0);
+  EXPECT_EQ(count_attracted_stripes(kNoticing), 0);
+  EXPECT_EQ(count_attracted_stripes(kRare), rare_count);
 }
 
 TEST_F(StandingTreesTest, ConstantlyChangingClaimsCostAtMostOnePercentOfAnUplink) {
