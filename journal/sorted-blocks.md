@@ -17,7 +17,7 @@ Sizes are calculated for 150,000 lognormal transactions and a pool of 600,000.
 
 The target of 16 bits is therefore missed by the price of the grinding resistance. Where all lengths are equal, the keyed bits are needed anyway.
 
-The producer detects the order, so there is no interface and no wrong key. Run lengths wrap around, so any order can be encoded, and each descent costs one pass through the values.
+The producer detects the order, so there is no key that could be wrong. Run lengths wrap around, so any order can be encoded, and each descent costs one pass through the values.
 For a block in random order, the detection ends within the first 64th of the IDs.
 
 Equal keys can now be ground, and 64 of them filled four buckets of the segments' pool index and displaced other entries. The index now drops a key's entries once it counts as a miss.
@@ -36,7 +36,9 @@ Mean t95 in ms, with the same program for both orders. Seeds from 390101 are fre
 
 The ratio's denominator does not depend on the order. Both simulations of 32 MB have a fast disk.
 
-**What gets worse.** A node of 0.5.0 has to fetch a sorted block whose producer has only upgraded peers.
+**A node of 0.5.0 has to fetch such a block.** The first version used the format if all of the producer's peers were upgraded. But an operator upgrades a producer together with the nodes in
+front of it, and the rest of the network would then fetch hop by hop. A flag that spreads from each old link would let one node disable the format for ever. So segments always use it, and
+whole blocks only with `sorted_manifests`, whose behaviour the runs above had.
 
 ## Unsorted blocks
 

@@ -20,7 +20,7 @@ A link uses the highest version that both ends offer. Version 3 changes only the
 | Segments | Not sent. The peer fetches the block. |
 | A [request for pool transactions](pool-fetch.md), and the announcement of a match | Not sent. The peer supplies verified chunks. |
 | A notice that the ledger has signed | Not sent. The peer gets the block through offers. |
-| A [sorted manifest](sorted-blocks.md) | Relayed unchanged, and the peer fetches the block. A producer with such a link does not use the format. |
+| A [sorted manifest](sorted-blocks.md) | Relayed unchanged, and the peer fetches the block. Only segments have one by default. |
 | Parts, deltas and seals | The same as in 0.5.0 |
 | A header beyond 2,097,152 transactions or 512 MiB | Never sent or listed, because 0.5.0 bans its sender |
 

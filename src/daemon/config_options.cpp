@@ -160,6 +160,11 @@ const std::vector<ConfigOption> kConfigOptions{
      [](auto& config, auto name, auto value) {
        config.max_draft_bytes = parse_unsigned(name, value);
      }},
+    {"sorted_manifests", OptionType::kBoolean, "", "false",
+     "Send fewer bytes for blocks that are sorted by transaction ID. Slows nodes of version 0.5.0.",
+     [](auto& config, auto name, auto value) {
+       config.uses_sorted_manifests = parse_boolean(name, value);
+     }},
     {"max_upload_mbps", OptionType::kNumber, "RATE", "",
      "Limit of the upload rate in Mbit/s. The node measures its uplink in any case.",
      [](auto& config, auto name, auto value) { config.max_upload_mbps = parse_rate(name, value); }},

@@ -129,19 +129,19 @@ void NodeRuntime::change_peers(const std::function<void(Engine&, TimePoint)>& fu
 
 void NodeRuntime::start_engine() {
   transport_ = create_node_transport(config_, extensions_);
-  engine_ =
-      create_engine(std::chrono::steady_clock::now(), engine_config_,
-                    {.transport = *transport_,
-                     .connector = *driver_,
-                     .job_runner = job_runner_,
-                     .store = store_,
-                     .observer = monitor_,
-                     .create_propagation = extensions_.create_propagation_factory
-                                               ? extensions_.create_propagation_factory(pool_)
-                                               : create_stream_factory({}),
-                     .create_assembly = create_block_assembly,
-                     .get_pool_snapshot = [this] { return pool_.get_snapshot(); },
-                     .evict_transactions = [this](auto ids) { pool_.evict_if_nearly_full(ids); }});
+  engine_ = create_engine(
+      std::chrono::steady_clock::now(), engine_config_,
+      {.transport = *transport_,
+       .connector = *driver_,
+       .job_runner = job_runner_,
+       .store = store_,
+       .observer = monitor_,
+       .create_propagation = extensions_.create_propagation_factory
+                                 ? extensions_.create_propagation_factory(pool_)
+                                 : create_stream_factory({}, config_.uses_sorted_manifests),
+       .create_assembly = create_block_assembly,
+       .get_pool_snapshot = [this] { return pool_.get_snapshot(); },
+       .evict_transactions = [this](auto ids) { pool_.evict_if_nearly_full(ids); }});
 }
 
 void NodeRuntime::run_network_thread() {

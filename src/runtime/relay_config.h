@@ -28,6 +28,8 @@ struct RelayConfig {
   std::optional<std::size_t> max_draft_bytes;
   std::size_t max_pool_bytes = 1 << 30;
   PoolLogMode pool_log_mode = PoolLogMode::kAuto;
+  /// See create_stream_factory.
+  bool uses_sorted_manifests = false;
   std::optional<double> max_upload_mbps;
   /// Without a sink, nothing is logged.
   LogSink log_sink;

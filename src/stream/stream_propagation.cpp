@@ -32,9 +32,10 @@ std::uint64_t get_height(const StreamEntry& entry) {
 /// that is announced to it.
 class StreamPropagation final : public Propagation {
  public:
-  StreamPropagation(std::shared_ptr<BatchCache> batch_cache, Transport& transport,
-                    JobRunner& job_runner)
+  StreamPropagation(std::shared_ptr<BatchCache> batch_cache, bool uses_sorted_manifests,
+                    Transport& transport, JobRunner& job_runner)
       : batch_cache_(batch_cache ? std::move(batch_cache) : std::make_shared<BatchCache>()),
+        uses_sorted_manifests_(uses_sorted_manifests),
         transport_(transport),
         job_runner_(job_runner) {}
 
@@ -75,17 +76,17 @@ class StreamPropagation final : public Propagation {
     if (block->header.transaction_count == 0) return start_producer(now, *block, {}, stream_key);
     publishes_.add_object(block, stream_key);
     const auto encoder = std::make_shared<std::optional<BlockEncoder>>();
-    job_runner_.submit_job(
-        {.kind = JobKind::kBuildManifest,
-         .byte_count = block->header.get_list_bytes(),
-         .run = [encoder, block,
-                 receivers = get_receiver_profile()] { encoder->emplace(block, receivers); },
-         .complete =
-             [this, encoder, block_id = block->block_id](TimePoint time) {
-               if (auto* publish = publishes_.find_object(block_id))
-                 publish->encoder = {encoder, &**encoder};
-               start_due_publishes(time);
-             }});
+    const ReceiverProfile receivers{get_pool_transaction_count_(),
+                                    uses_sorted_manifests_ || is_segment(block->header)};
+    job_runner_.submit_job({.kind = JobKind::kBuildManifest,
+                            .byte_count = block->header.get_list_bytes(),
+                            .run = [=] { encoder->emplace(block, receivers); },
+                            .complete =
+                                [this, encoder, block_id = block->block_id](TimePoint time) {
+                                  if (auto* publish = publishes_.find_object(block_id))
+                                    publish->encoder = {encoder, &**encoder};
+                                  start_due_publishes(time);
+                                }});
   }
 
   bool should_stream_segments() const override {
@@ -309,14 +310,6 @@ class StreamPropagation final : public Propagation {
     return transport_.get_link_statistics(link_id).wire_version >= kMinSegmentWireVersion;
   }
 
-  ReceiverProfile get_receiver_profile() const {
-    ReceiverProfile receivers{get_pool_transaction_count_()};
-    // Segments and sorted bits came with the same wire version.
-    router_.visit_links(
-        [&](LinkId link_id) { receivers.supports_sorted_bits &= can_carry_segments(link_id); });
-    return receivers;
-  }
-
   bool can_carry_stream(LinkId link_id, const BlockStream& stream) const {
     return is_header_supported(stream.get_state().announcement.signed_header.header,
                                transport_.get_link_statistics(link_id).wire_version);
@@ -460,6 +453,7 @@ class StreamPropagation final : public Propagation {
   }
 
   const std::shared_ptr<BatchCache> batch_cache_;
+  const bool uses_sorted_manifests_;
   Transport& transport_;
   JobRunner& job_runner_;
   PropagationCounters counters_;
@@ -479,9 +473,12 @@ class StreamPropagation final : public Propagation {
 
 }  // namespace
 
-PropagationFactory create_stream_factory(std::shared_ptr<BatchCache> batch_cache) {
-  return [batch_cache = std::move(batch_cache)](Transport& transport, JobRunner& job_runner) {
-    return std::make_unique<StreamPropagation>(batch_cache, transport, job_runner);
+PropagationFactory create_stream_factory(std::shared_ptr<BatchCache> batch_cache,
+                                         bool uses_sorted_manifests) {
+  return [batch_cache = std::move(batch_cache), uses_sorted_manifests](Transport& transport,
+                                                                       JobRunner& job_runner) {
+    return std::make_unique<StreamPropagation>(batch_cache, uses_sorted_manifests, transport,
+                                               job_runner);
   };
 }
 

@@ -105,6 +105,8 @@ std::unique_ptr<ChildProcess> NodeLauncher::launch_node(NodeIndex node, std::uin
   const char* const program = process.environment.empty() ? "blockrelay" : "blockrelay-test-node";
   process.arguments = {options_.program_directory / program, "run"};
   if (nats == nullptr) process.arguments.emplace_back("--no-discovery");
+  if (plan_.scenario.workload.transaction_order == TransactionOrder::kSorted)
+    process.arguments.emplace_back("--sorted-manifests");
   const auto add_option = [&](std::string_view name, std::string_view value) {
     process.arguments.emplace_back(name);
     process.arguments.emplace_back(value);

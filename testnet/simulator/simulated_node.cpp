@@ -81,7 +81,8 @@ ProcessResources SimulatedNode::make_process_resources() {
           .create_propagation =
               baseline ? create_baseline_factory(*baseline, pool_->create_baseline_codec())
                        : create_stream_factory(
-                             environment_.batch_caches[environment_.event_loop.find_shard(node_)]),
+                             environment_.batch_caches[environment_.event_loop.find_shard(node_)],
+                             /*uses_sorted_manifests=*/true),
           .machine = make_simulated_machine(environment_.plan, node_),
           .max_job_delay = environment_.options.max_job_delay,
           .seed = derive_seed(seed_, "jobs"),

@@ -25,22 +25,26 @@ TEST_F(Stream, ForwardsSymbolsBeforeItCanDecode) {
   EXPECT_GT(forwarded_counts[SymbolDemand::Phase::kAwaitingBody], 100U);
 }
 
-TEST_F(Stream, ShortensTheManifestOfASortedBlockUnlessAPeerHasWireVersion2) {
+TEST_F(Stream, ShortensTheManifestOfASortedBlockOnlyOnRequest) {
   std::vector<Bytes> transactions = make_random_transactions(random, 4'096, 64, 66);
   sort_by_transaction_id(transactions);
-  std::map<WireVersion, std::size_t> manifest_bytes;
-  for (const WireVersion wire_version : {2, 3}) {
+  std::vector<std::size_t> manifest_bytes;
+  for (const bool uses_sorted_manifests : {false, true}) {
     create_mesh(2, /*transaction_count=*/1);
     block = make_test_block(transactions);
     mesh->nodes[1].pool.add_transactions(make_transaction_list(std::span(transactions).subspan(9)));
-    for (MeshNode& node : mesh->nodes) node.statistics.wire_version = wire_version;
+    MeshNode& producer = mesh->nodes[kProducer];
+    producer.stream = create_stream_factory({}, uses_sorted_manifests)(producer, producer);
     mesh->connect_all_nodes();
-    mesh->filter = [&](MeshDatagram& datagram) { return !read_payload(datagram).is_empty(); };
+    mesh->filter = [&](MeshDatagram& datagram) {
+      read_payload(datagram);
+      return true;
+    };
     publish_block();
     expect_block_at({1});
-    manifest_bytes[wire_version] = announcement.layout.manifest_bytes;
+    manifest_bytes.push_back(announcement.layout.manifest_bytes);
   }
-  EXPECT_LT(manifest_bytes[3], 0.8 * manifest_bytes[2]);
+  EXPECT_LT(manifest_bytes[1], 0.8 * manifest_bytes[0]);
 }
 
 TEST_F(Stream, OffersAndSubscriptionsCrossEveryHopBeforeAnySymbol) {

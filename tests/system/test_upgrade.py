@@ -53,10 +53,11 @@ def test_every_block_reaches_every_node_during_a_rolling_upgrade(start_node):
         assert "banned" not in node.read_log()
 
 
-def test_sorted_block_crosses_nodes_that_cannot_parse_its_manifest(start_node):
-    nodes = []
-    for program in PROGRAM, PROGRAM, PREVIOUS_PROGRAM, PREVIOUS_PROGRAM, PROGRAM:
-        nodes.append(start_node(*nodes[-1:], launcher=(program,)))
+@pytest.mark.parametrize("options", [{}, {"sorted_manifests": True}])
+def test_previous_release_fetches_a_sorted_block_only_if_its_producer_opts_in(start_node, options):
+    nodes = [start_node(**options)]
+    for program in PROGRAM, PREVIOUS_PROGRAM, PREVIOUS_PROGRAM, PROGRAM:
+        nodes.append(start_node(nodes[-1], launcher=(program,)))
     generator = random.Random(1)
     transactions = [generator.randbytes(100 + index % 100) for index in range(20_000)]
     for node, peer_count in zip(nodes, (1, 2, 2, 2, 1), strict=True):
@@ -68,7 +69,8 @@ def test_sorted_block_crosses_nodes_that_cannot_parse_its_manifest(start_node):
         assert node.wait_for_transactions(block_id) == encode_list(transactions)
         assert "banned" not in node.read_log()
     summaries = [node.get_json("/v1/diagnostics")["blocks"][0] for node in nodes[1:3]]
-    assert [summary["fetched_transaction_count"] > 0 for summary in summaries] == [False, True]
+    has_fetched = [summary["fetched_transaction_count"] > 0 for summary in summaries]
+    assert has_fetched == [False, bool(options)]
 
 
 def test_mixed_network_restarts_without_a_timeout_and_serves_wiped_nodes(start_node):
