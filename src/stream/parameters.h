@@ -30,6 +30,9 @@ constexpr Duration kOfferDecayLatency = 100ms;
 constexpr double kMinOfferProbability = 0.25;
 /// A rare stripe follows its offer if the path from its root to the peer is this short.
 constexpr Duration kPushLatency = 140ms;
+/// A peer whose answers wait this long in a queue gets every stripe unasked. Lower values take
+/// jitter for a queue.
+constexpr Duration kMinPushQueueDelay = 35ms;
 /// A shorter stream is budgeted as if it took this long, which lets small blocks flood.
 constexpr Duration kMinStreamDuration = 70ms;
 
@@ -88,6 +91,9 @@ constexpr double kOutlierFactor = 2.5;
 constexpr std::uint32_t kUnearnedStripeCount = 3;
 /// The weight of a new parent's queue, which its other neighbours are about to lengthen too.
 constexpr int kSwitchQueueWeight = 2;
+/// The weight of a standing queue on a root's link. It delays the whole stripe, and the flow that
+/// keeps it filled takes half of the uplink.
+constexpr int kRootQueueWeight = 4;
 /// The latency that one stripe is worth, as a root's load or as a peer's debt (see PeerHistory).
 constexpr double kStripeCostMs = 80;
 /// A downlink is the bottleneck if it has been full below this multiple of the stream's rate.

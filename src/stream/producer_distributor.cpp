@@ -234,10 +234,11 @@ class ProducerDistributor final : public Distributor {
       if (link.peer_status.is_complete || has_stripe(link.offered, stripe)) continue;
       const double relative_uplink =
           state_.segment ? std::max(0.01, state_.get_relative_uplink(link)) : link.relative_uplink;
+      const Duration queue_cost = state_.segment ? 0ms : kRootQueueWeight * link.queue_delay;
       const int failure_count =
           std::max<int>(std::popcount(link.failed_stripes), link.sequence_failure_count);
       const std::pair cost{failure_count + link.has_timed_out + 2 * link.is_silent,
-                           get_root_cost_ms(to_milliseconds(link.rtt) / 2,
+                           get_root_cost_ms(to_milliseconds(link.rtt / 2 + queue_cost),
                                             std::popcount(link.offered), relative_uplink)};
       if (root != nullptr && cost >= root_cost) continue;
       root = &link;

@@ -10,13 +10,14 @@ class RelayDistributor final : public Distributor {
  public:
   explicit RelayDistributor(StreamState& state) : state_(state) {}
 
-  void plan_flows(TimePoint /*now*/, std::size_t /*queued_symbol_count*/,
+  void plan_flows(TimePoint now, std::size_t /*queued_symbol_count*/,
                   std::vector<Flow>& flows) override {
     const StripeMask rare = find_rare_stripes();
     // A SegmentSequence makes the offers of its segments.
     if (!state_.segment) make_offers();
     const bool can_flood = state_.get_capacity() >=
                            static_cast<double>(state_.geometry.stripe_count * state_.links.size());
+    const LinkSet delayed_links = find_delayed_links(now);
     for (StreamLink& link : state_.links) {
       const auto add_flows = [&](std::uint32_t stripe, FlowClass flow_class) {
         const Duration rank_offset =
@@ -38,7 +39,13 @@ class RelayDistributor final : public Distributor {
           (state_.segment && state_.segment->preceding_bytes >= kPushedListBytes)) {
         continue;
       }
-      visit_stripes(link.get_unanswered_offers(), [&](std::uint32_t stripe) {
+      const StripeMask pushed =
+          delayed_links[link.link_id]
+              ? state_.symbols.get_nonempty_stripes() &
+                    ~(link.peer_status.routed | link.peer_status.subscribed | link.parent_stripes)
+              : 0;
+      visit_stripes(pushed, [&](std::uint32_t stripe) { add_flows(stripe, FlowClass::kIdle); });
+      visit_stripes(link.get_unanswered_offers() & ~pushed, [&](std::uint32_t stripe) {
         const bool is_near = state_.get_path_latency(link, stripe) < state_.get_push_latency();
         if (can_flood || (is_near && has_stripe(rare, stripe))) add_flows(stripe, FlowClass::kIdle);
       });
@@ -46,6 +53,19 @@ class RelayDistributor final : public Distributor {
   }
 
  private:
+  /// Returns the peers whose subscriptions wait in the queue of their uplink, while symbols reach
+  /// them at once.
+  LinkSet find_delayed_links(TimePoint now) const {
+    LinkSet links;
+    if (state_.links.empty() || state_.segment || state_.is_overloaded(now)) return links;
+    // A delay that all links have is this node's own.
+    const Duration own_delay =
+        std::ranges::min_element(state_.links, {}, &StreamLink::queue_delay)->queue_delay;
+    for (const StreamLink& link : state_.links)
+      links[link.link_id] = link.queue_delay > own_delay + kMinPushQueueDelay;
+    return links;
+  }
+
   /// A holder exceeds its subscriber's limit, which would take a round trip to rise.
   Subscription get_flow_positions(const StreamLink& link, std::uint32_t substream) const {
     Subscription positions = state_.get_requested_positions(link, substream);

@@ -128,6 +128,7 @@ void StreamPlanner::update_rtts() {
   for (StreamLink& link : state_.links) {
     const LinkStatistics& statistics = transport_.get_link_statistics(link.link_id);
     link.rtt = statistics.min_rtt;
+    link.queue_delay = statistics.smoothed_rtt - statistics.claimed_rtt;
     link.last_load_time = statistics.last_load_time;
     link.last_receive_time = statistics.last_receive_time;
   }

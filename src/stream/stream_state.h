@@ -24,6 +24,8 @@ struct LinkBatch {
 struct StreamLink {
   LinkId link_id = 0;
   Duration rtt{};
+  /// The part of the smoothed RTT that exceeds the link's lowest ever. The peer can enlarge it.
+  Duration queue_delay{};
   /// See StandingLink.
   double relative_uplink = 1;
   TimePoint last_data_time = kDistantPast;

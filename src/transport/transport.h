@@ -65,7 +65,8 @@ struct LinkStatistics {
   /// The path delivers small packets but drops those of kMaxPacketBytes, in either direction. Both
   /// ends learn it. The owner should close the link.
   bool is_unusable = false;
-  /// 0 until the first sample. A peer can reduce it, so only diagnostics use it.
+  /// 0 until the first sample. A peer can reduce it, so nothing may depend on it that
+  /// the peer could not also request.
   Duration claimed_rtt{};
   /// Decides which messages either end may send.
   WireVersion wire_version = kMaxWireVersion;

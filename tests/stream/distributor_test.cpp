@@ -60,6 +60,17 @@ TEST_F(DistributorTest, OnlyAShortPathSendsSymbolsBeforeTheSubscription) {
   EXPECT_THROW(plan_flow(0, 1), std::logic_error);
 }
 
+TEST_F(DistributorTest, APeerBehindAQueueGetsEveryStripeThatItHasNotRoutedOnIdleUplink) {
+  state.path_latencies.fill(kPushLatency);
+  for (StreamLink& link : state.links) link.queue_delay = 80ms;
+  EXPECT_THROW(plan_flow(0, 0), std::logic_error);
+  get_link(1).queue_delay = 0ms;
+  EXPECT_EQ(plan_flow(0, 0).flow_class, FlowClass::kIdle);
+  EXPECT_THROW(plan_flow(1, 0), std::logic_error);
+  get_link(0).peer_status.routed = 1;
+  EXPECT_THROW(plan_flow(0, 0), std::logic_error);
+}
+
 TEST_F(DistributorTest, OnlyAListsFirstSegmentsSendSymbolsBeforeTheSubscription) {
   state.segment = {{.first_index = 1, .preceding_bytes = kPushedListBytes - 1}, nullptr, now, now};
   get_link(0).offered = 1;
