@@ -309,13 +309,17 @@ bool DraftReceiver::is_arriving(TimePoint now, const DraftTransfer& transfer) co
 }
 
 bool DraftReceiver::is_part_arriving(TimePoint now, const DraftPrefix& prefix) const {
+  const auto requires_fetch = [&](const DraftTransfer& part) {
+    return part.is_part_of(prefix) && dependencies_.propagation.requires_fetch(part.object_id);
+  };
+  const bool may_compose = dependencies_.table.find_transfers(requires_fetch).empty();
   const auto is_awaited = [&](const DraftTransfer& part) {
     if (!part.is_part_of(prefix)) return false;
     // A slow segment, or a gap before the next, costs less than the short IDs of the whole block.
     const TimePoint progress_time =
         std::max(part.progress_time, dependencies_.propagation.get_progress_time(part.object_id));
     return is_arriving(now, part) ||
-           (part.object.segment && now - progress_time < kDeltaFetchDelay);
+           (may_compose && part.object.segment && now - progress_time < kDeltaFetchDelay);
   };
   return !dependencies_.table.find_transfers(is_awaited).empty();
 }

@@ -164,6 +164,8 @@ class Propagation : public TransportListener {
   }
   /// Returns true while the block is expected to complete without a fetch. The engine polls this.
   virtual bool is_supplying_block(TimePoint now, const BlockId& block_id) const = 0;
+  /// Returns true if the block's stream cannot complete it, however long the node waits.
+  virtual bool requires_fetch(const BlockId& /*block_id*/) const { return false; }
   /// Returns no link unless this node needs far more of the block than its peers, and otherwise
   /// those from which it should fetch the difference now.
   virtual LinkSet poll_pool_sources(const BlockId& /*block_id*/) { return {}; }

@@ -319,13 +319,15 @@ void DemandTracker::update_symbol_rate(TimePoint now) {
   rate_sample_count_ = count;
 }
 
+bool DemandTracker::requires_fetch() const {
+  if (demand_.phase != Phase::kAwaitingBody) return demand_.phase == Phase::kFailed;
+  // An earlier fetch would have only the producer as its source.
+  return is_outlier_ && (state_.is_background || state_.are_most_peers_complete());
+}
+
 bool DemandTracker::is_completion_expected(TimePoint now, double other_symbol_rate) const {
-  if (demand_.phase == Phase::kFailed) return false;
+  if (requires_fetch()) return false;
   if (demand_.phase == Phase::kMatching || demand_.phase == Phase::kDecoding) return true;
-  // Until then, the peers' pools supply an outlier.
-  if (is_outlier_ && measured_need_ &&
-      (state_.segment || state_.is_background || state_.are_most_peers_complete()))
-    return false;
   if (now < state_.precedence.turn_time + kFetchDuration) return true;
   if (now < std::min(state_.overload_end_time, last_progress_time_ + kOverloadedDataTimeout))
     return true;

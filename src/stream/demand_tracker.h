@@ -49,6 +49,8 @@ class DemandTracker {
   /// Returns the end of the substream's subscription, or 0 if nobody needs it.
   std::uint32_t get_limit(std::uint32_t substream) const { return limits_[substream]; }
   TimePoint get_last_progress_time() const { return last_progress_time_; }
+  /// Returns true if the stream has failed, or will never carry this node's need.
+  bool requires_fetch() const;
   /// Returns false if the stream has failed, has stalled or is too slow for this node's deficit.
   /// other_symbol_rate is that of the streams with which this one shares the links.
   bool is_completion_expected(TimePoint now, double other_symbol_rate = 0) const;

@@ -190,6 +190,11 @@ class StreamPropagation final : public Propagation {
     return demand.is_completion_expected(now, other_symbol_rate);
   }
 
+  bool requires_fetch(const BlockId& block_id) const override {
+    const StreamEntry* entry = streams_.find_entry(block_id);
+    return entry != nullptr && entry->stream->get_demand().requires_fetch();
+  }
+
   LinkSet poll_pool_sources(const BlockId& block_id) override {
     StreamEntry* entry = streams_.find_entry(block_id);
     if (entry == nullptr || entry->finish_time) return {};
