@@ -4,6 +4,14 @@
 namespace blockrelay::testnet {
 namespace {
 
+/// Returns the median over the nodes that have fetched transactions.
+double get_first_fetched_ms(const nlohmann::json& block) {
+  for (const auto& stage : block.at("receiver_stages")) {
+    if (stage.at("name") == "first_fetched") return stage.at("p50_ms");
+  }
+  return INFINITY;
+}
+
 TEST(Schedule, TheFirstOfFiveCompetitorsIsNearlyAsFastAsASingleBlock) {
   const std::vector<double> times_ms =
       simulate_block_times({.network = {.node_count = 40, .uplink_mbps = {50, 50}, .scale = 16},
@@ -79,13 +87,19 @@ TEST(Schedule, EmptyPoolsReceiveTransactionsBeforeTheirPeersHoldTheBlock) {
                                     .transaction_count = 75'000,
                                     .cold_node_percent = 10}});
   for (const auto& block : report.at("blocks")) {
-    const auto& stages = block.at("receiver_stages");
-    const auto stage = std::ranges::find(stages, "first_fetched", [](const auto& entry) {
-      return entry.at("name").template get<std::string>();
-    });
-    ASSERT_NE(stage, stages.end());
-    EXPECT_LT(stage->at("p50_ms"), block.at("t50_ms"));
+    EXPECT_LT(get_first_fetched_ms(block), block.at("t50_ms"));
   }
+}
+
+TEST(Schedule, AnEmptyPoolFetchesASegmentedBlockOnceItsPeersHaveIt) {
+  const nlohmann::json report =
+      simulate_report({.network = {.node_count = 12, .peer_count = {5, 6}, .rtt_ms = {20, 60}},
+                       .workload = {.block_count = 1,
+                                    .block_bytes = 44'000'000,
+                                    .transaction_count = 20'000,
+                                    .cold_node_percent = 10}});
+  const auto& block = report.at("blocks").at(0);
+  EXPECT_LT(get_first_fetched_ms(block), block.at("t50_ms").get<double>() + 400);
 }
 
 TEST(Schedule, ABurstArrivesInOrderWithoutAFetch) {

@@ -87,6 +87,13 @@ TEST_F(DistributorTest, APeerWithASlowUplinkIsTheRootOfFewStripes) {
   EXPECT_EQ(std::popcount(get_link(1).offered), 5);
 }
 
+TEST_F(DistributorTest, APeerBehindAQueueIsTheRootOfFewerStripes) {
+  get_link(0).queue_delay = 100ms;
+  distributor = create_producer_distributor(state);
+  plan_flow(1, 0);
+  EXPECT_LT(2 * std::popcount(get_link(0).offered), std::popcount(get_link(1).offered));
+}
+
 /// Link i is the root of the stripes i and i + 8.
 struct ProducerDistributorTest : DistributorTest {
   ProducerDistributorTest() : DistributorTest(8) {
