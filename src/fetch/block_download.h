@@ -78,6 +78,8 @@ class BlockDownload {
   void release_request(const FetchRequest& request);
   void add_short_ids(TimePoint now, FetchedShortIds reply);
   /// Call periodically.
+  /// The next handle_timeout matches a sample if one is due, even before the first request.
+  void request_sample() { has_recent_request_ = true; }
   void handle_timeout(TimePoint now);
 
  private:
@@ -123,7 +125,7 @@ class BlockDownload {
   bool is_pool_useless_ = false;
   TimePoint first_match_time_ = kNoDeadline;
   MatchPlanner matches_{assembly_};
-  /// Transactions have been requested since the last handle_timeout.
+  /// Transactions or a sample have been requested since the last handle_timeout.
   bool has_recent_request_ = false;
   std::map<LinkId, Source> sources_;
   bool has_chunk_roots_claim_ = false;

@@ -13,6 +13,9 @@ constexpr Duration kMinMoveGain = 10ms;
 constexpr unsigned kMaxReplacementBackoff = 4;
 /// A peer that is this many times slower than the fastest one is treated as stalled.
 constexpr double kMaxRateRatio = 32;
+/// These blocks check a grown pool before their turn. A later check comes after a whole window of
+/// requests, and each one hashes the pool.
+constexpr std::uint64_t kEarlySampleRankCount = 6;
 
 }  // namespace
 
@@ -29,7 +32,11 @@ void RequestScheduler::remove_download(BlockDownload& download) {
 }
 
 void RequestScheduler::set_tip_height(std::uint64_t height) {
-  if (std::exchange(tip_height_, height) != height) sort_downloads();
+  if (std::exchange(tip_height_, height) == height) return;
+  sort_downloads();
+  for (const RankedDownload& entry : downloads_) {
+    if (entry.rank < kEarlySampleRankCount) entry.download->request_sample();
+  }
 }
 
 /// Blocks of one chain that took turns would finish together, and leave the links idle meanwhile.

@@ -125,6 +125,26 @@ TEST(FetchMatch, MatchesAgainWhenThePoolHasGrown) {
   }
 }
 
+TEST(FetchMatch, WaitingBlockMatchesAGrownPoolBeforeItsTurn) {
+  TestRandom random(1);
+  FetchNetwork network({.node_count = 2});
+  FetchNode& client = network.get_node(0);
+  client.pool = {make_block_segment(make_random_block(random, 1'000))};
+  std::vector<BlockPtr> chain{nullptr};
+  while (chain.size() <= 3) {
+    chain.push_back(make_random_block(random, 20'000, {.parent = chain.back().get()}));
+    network.cache_at_peers(chain.back());
+    client.fetch_block(*chain.back());
+  }
+  network.run_until([&] { return client.assemblies.size() == 2; });
+  client.pool = {make_block_segment(chain.back())};
+  client.fetcher.set_tip_height(1);
+  network.run_until_complete();
+  EXPECT_TRUE(client.has_block(*chain.back()));
+  EXPECT_LT(client.fetcher.get_counters().received_bytes,
+            2.2 * chain.back()->header.get_list_bytes());
+}
+
 TEST(FetchBalance, UnequalPeersFinishTogether) {
   TestRandom random(1);
   const BlockPtr block = make_random_block(random, 50'000);
