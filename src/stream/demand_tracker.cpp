@@ -232,10 +232,9 @@ void DemandTracker::set_segment_limits(TimePoint now) {
   const bool is_idle = now > last_progress_time_ + kSequenceIdleTimeout;
   const bool will_be_idle =
       schedule.is_list_ending && schedule.get_lateness(now) > kEndingStripeLateness;
-  if (needs_symbols() && !is_outlier_ &&
-      (is_idle || will_be_idle || (is_late && !state_.is_downlink_saturated))) {
+  const bool has_room = !state_.is_downlink_saturated && !state_.has_downlink_backlog();
+  if (needs_symbols() && !is_outlier_ && (is_idle || will_be_idle || (is_late && has_room)))
     extend_finished_stripes();
-  }
 }
 
 void DemandTracker::set_exact_limits(ObjectCounts symbol_counts) {

@@ -72,7 +72,10 @@ constexpr double kMaxRedundantManifestSymbolCount = 170;
 /// symbols, up to the factor, so that its earliest stripes suffice (journal/any-traffic.md).
 constexpr double kMaxSurplusFactor = 2;
 /// Replaces kPushLatency at that factor. Higher values add only duplicates.
-constexpr double kSurplusPushRoundTripCount = 1.4;
+constexpr double kSurplusPushRoundTripCount = 1.2;
+/// A node has enough symbols about this long plus the stream's nominal duration after its
+/// announcement, so later pushes would be duplicates.
+constexpr Duration kPushMargin = 30ms;
 /// A stripe that has delivered some share of its expected symbols may carry this multiple of that
 /// share of its expected manifest. The extension is sent this many times slower than the stripe.
 constexpr double kManifestExtensionFactor = 2.5;
@@ -135,6 +138,8 @@ constexpr double kRegenerationNeedFactor = 1.2;
 constexpr double kRegenerationRoundTripCount = 1.5;
 /// The share of a subscriber's deficit that a holder sends on each stripe, even beyond the limit.
 constexpr double kHolderShare = 0.25;
+/// The most that it sends on all of them, because the subscriber has other parents too.
+constexpr double kMaxHolderTotalShare = 0.75;
 /// An arriving stripe moves to a holder if the deficit would last this many of its round trips.
 constexpr double kHolderSwitchRoundTripCount = 2.5;
 constexpr int kMaxHolderStripeCount = 4;

@@ -76,6 +76,7 @@ Duration ParentSelector::get_lateness(TimePoint now, std::uint32_t stripe) const
   if (now > schedule.progress_time + kSequenceIdleTimeout) return Duration::max();
   const Duration lateness = schedule.get_lateness(now);
   if (route.parent == nullptr) return lateness;
+  if (state_.has_downlink_backlog() && lateness < kBacklogStripeLateness) return {};
   const bool is_arriving = now < state_.last_symbol_times[stripe] + kDataTimeout;
   return lateness - (is_arriving ? kArrivingStripeLateness : kStoppedStripeLateness);
 }

@@ -45,8 +45,13 @@ class RelayDistributor final : public Distributor {
                     ~(link.peer_status.routed | link.peer_status.subscribed | link.parent_stripes)
               : 0;
       visit_stripes(pushed, [&](std::uint32_t stripe) { add_flows(stripe, FlowClass::kIdle); });
+      // The status took half of the RTT, and a symbol would take the other half.
+      const bool is_in_time =
+          state_.segment ||
+          now + link.rtt - state_.get_nominal_duration() - kPushMargin <= link.first_status_time;
       visit_stripes(link.get_unanswered_offers() & ~pushed, [&](std::uint32_t stripe) {
-        const bool is_near = state_.get_path_latency(link, stripe) < state_.get_push_latency();
+        const bool is_near =
+            is_in_time && state_.get_path_latency(link, stripe) < state_.get_push_latency();
         if (can_flood || (is_near && has_stripe(rare, stripe))) add_flows(stripe, FlowClass::kIdle);
       });
     }
@@ -75,7 +80,10 @@ class RelayDistributor final : public Distributor {
     }
     const double deficit = state_.predict_peer_deficit(link, /*round_trip_count=*/1);
     if (deficit == 0) return positions;
-    const double end = link.peer_status.held_counts[substream] + kHolderShare * deficit;
+    const double share =
+        std::min(kHolderShare,
+                 kMaxHolderTotalShare / std::max(1, std::popcount(link.peer_status.subscribed)));
+    const double end = link.peer_status.held_counts[substream] + share * deficit;
     positions.end =
         std::max<double>(positions.end, std::min<double>(end, state_.regenerated_position_count));
     return positions;

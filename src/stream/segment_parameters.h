@@ -67,6 +67,9 @@ constexpr Duration kAvoidanceDuration = 4s;
 /// late. Lower values cost duplicates.
 constexpr Duration kStoppedStripeLateness = 400ms;
 constexpr Duration kArrivingStripeLateness = 600ms;
+/// No stripe moves sooner while other segments can fill a bottleneck, because each duplicate would
+/// then delay the list's end.
+constexpr Duration kBacklogStripeLateness = 2s;
 /// The other stripes replace one that no peer has, or any that is unfinished, once it is this late.
 /// Lower values cost surplus symbols on the whole path from the producer.
 constexpr Duration kAbsentStripeLateness = 200ms;

@@ -74,6 +74,7 @@ void StreamPlanner::handle_status(TimePoint now, StreamLink& link, const StreamS
   known = status;
   known.retry_count = retry_count;
   link.peer_status_time = now;
+  link.first_status_time = std::min(link.first_status_time, now);
   const StripeMask accepted_stripes = state_.accepted_stripes;
   parents_.handle_offers(now, link);
   if (state_.accepted_stripes != accepted_stripes) schedule_plan(now);

@@ -73,6 +73,8 @@ struct StreamLink {
   bool is_sample_pending = true;
   bool is_status_pending = true;
   TimePoint peer_status_time = kDistantPast, sent_status_time = kDistantPast;
+  /// When the peer's first status arrived, which follows its receipt of the announcement.
+  TimePoint first_status_time = kNoDeadline;
   /// The latest statuses in each direction. A sequence number of 0 means none.
   StreamStatus peer_status;
   StreamStatus sent_status;
@@ -150,6 +152,8 @@ struct StreamState {
   StripeMask find_finished_stripes() const;
   /// Returns true for a segment after which the links will soon be idle.
   bool is_final_segment() const;
+  /// Returns true if the list's other segments will keep the downlink full.
+  bool has_downlink_backlog() const { return is_downlink_bottleneck && !segment->is_list_ending; }
   bool is_segment_of_same_list(const StreamState& other) const;
   /// Returns true if this stream's object is the delta of the list of which other is a segment.
   bool is_seal_of(const StreamState& other) const;

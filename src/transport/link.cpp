@@ -229,6 +229,7 @@ TimePoint TransportLink::get_next_deadline(TimePoint now) const {
 
 void TransportLink::start_packet(TimePoint now, std::size_t first_frame_bytes,
                                  OutgoingPacket& packet) {
+  has_datagram_ = false;
   header_ = {.packet_number = loss_detector_.get_next_packet_number(),
              .ack_policy = std::exchange(requested_policy_, AckPolicy::kNone)};
   WireWriter writer(packet.head);
@@ -261,6 +262,7 @@ bool TransportLink::append_datagram(OutgoingDatagram& datagram, OutgoingPacket& 
   if (get_frame_bytes(header) > get_free_bytes(packet)) return false;
   append_frame(header, datagram.head, std::exchange(datagram.tail, {}), packet);
   datagram.head.clear();
+  has_datagram_ = true;
   loss_detector_.add_frame({header.type, std::exchange(datagram.tag, 0)});
   header_.ack_policy = std::max(header_.ack_policy, AckPolicy::kDelayed);
   return true;
@@ -313,14 +315,17 @@ SentPacket& TransportLink::finish_packet(TimePoint now, std::optional<Duration> 
   SentPacket& recorded_packet = loss_detector_.add_packet(sent_packet);
   statistics_.sent_bytes += sent_packet.wire_bytes;
 
+  if (has_datagram_ || 2 * sent_packet.wire_bytes > kMaxWireBytes)
+    transfer_end_time_ = now + kFeedbackTimeout;
   if (sent_packet.is_in_flight()) {
     if (!has_window_space()) header_.ack_policy = AckPolicy::kImmediate;
     if (ack_timeout_deadline_ == kNoDeadline) ack_timeout_deadline_ = now + get_ack_timeout();
     // A ping behind the last packet of a burst reveals that packet's loss one RTT earlier than the
-    // timeout would.
-    tail_ping_deadline_ = header_.ack_policy == AckPolicy::kDelayed && min_tail_ping_delay
-                              ? now + std::max(statistics_.min_rtt / 4, *min_tail_ping_delay)
-                              : kNoDeadline;
+    // timeout would. For the short messages of an idle link, it would double the packets.
+    tail_ping_deadline_ =
+        header_.ack_policy == AckPolicy::kDelayed && min_tail_ping_delay && now < transfer_end_time_
+            ? now + std::max(statistics_.min_rtt / 4, *min_tail_ping_delay)
+            : kNoDeadline;
   }
   packet.head.front() = encode_packet_flags(header_);
   return recorded_packet;

@@ -112,6 +112,10 @@ class TransportLink {
   TimePoint outage_end_time_ = kDistantPast;
   std::uint64_t keepalive_count_ = 0;
   TimePoint ack_timeout_deadline_ = kNoDeadline;
+  /// The open packet has a datagram.
+  bool has_datagram_ = false;
+  /// The link counts as idle from kFeedbackTimeout after its last datagram or long packet.
+  TimePoint transfer_end_time_ = kDistantPast;
   TimePoint tail_ping_deadline_ = kNoDeadline;
   TimePoint fast_keepalive_deadline_ = kNoDeadline;
   AckTracker ack_tracker_;

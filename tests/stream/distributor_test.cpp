@@ -71,6 +71,30 @@ TEST_F(DistributorTest, APeerBehindAQueueGetsEveryStripeThatItHasNotRoutedOnIdle
   EXPECT_THROW(plan_flow(0, 0), std::logic_error);
 }
 
+TEST_F(DistributorTest, NoSymbolFollowsAnOfferToAPeerThatWillBeCompleteFirst) {
+  get_link(0).offered = 1;
+  get_link(0).first_status_time = now;
+  now += state.get_nominal_duration() + kPushMargin - kRtt;
+  EXPECT_GT(plan_flow(0, 0).positions.end, 0U);
+  now += 1ms;
+  EXPECT_THROW(plan_flow(0, 0), std::logic_error);
+}
+
+TEST_F(DistributorTest, AHolderSendsLessThanTheDeficitHoweverManyStripesItSupplies) {
+  state.regenerated_position_count = 1'000;
+  subscribe_to_stripes(0, 0x00ff, /*end=*/1);
+  std::vector<Flow> flows;
+  distributor->plan_flows(now, /*queued_symbol_count=*/1'000, flows);
+  std::uint32_t symbol_count = 0;
+  for (const Flow& flow : flows) {
+    if (flow.link->link_id == 0 && flow.flow_class == FlowClass::kRegular &&
+        get_object(flow.substream) == StreamObject::kBody) {
+      symbol_count += flow.positions.end;
+    }
+  }
+  EXPECT_EQ(symbol_count, kMaxHolderTotalShare * 1'600);
+}
+
 TEST_F(DistributorTest, OnlyAListsFirstSegmentsSendSymbolsBeforeTheSubscription) {
   state.segment = {{.first_index = 1, .preceding_bytes = kPushedListBytes - 1}, nullptr, now, now};
   get_link(0).offered = 1;

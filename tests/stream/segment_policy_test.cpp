@@ -124,6 +124,18 @@ TEST_F(SegmentPolicy, SaturatedNodeReplacesALateStripeBeforeTheListEnds) {
   EXPECT_GT(demand.get_limit(kBody + 1), 100U);
 }
 
+TEST_F(SegmentPolicy, BottleneckRepairsALateStripeOnlyWhenTheListEnds) {
+  state.is_downlink_bottleneck = true;
+  get_link(1).peer_status.held_counts[kBody] = 100;
+  finish_stripes_from(1);
+  advance_time(1s);
+  EXPECT_EQ(get_link(0).parent_stripes, 1);
+  EXPECT_EQ(demand.get_limit(kBody + 1), 100U);
+  state.segment->is_list_ending = true;
+  advance_time(10ms);
+  EXPECT_EQ(get_link(1).parent_stripes, 1);
+}
+
 TEST_F(SegmentPolicy, LaterSampleGoesOnlyToTheSubscribersOfTwoStripes) {
   state.sample = share_bytes(Bytes(100));
   for (StreamLink& link : state.links) link.is_status_pending = false;

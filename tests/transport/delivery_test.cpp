@@ -3,6 +3,7 @@
 #include "tests/support/packets.h"
 #include "tests/support/random.h"
 #include "tests/transport_support/star_network.h"
+#include "transport/sent_packet.h"
 
 namespace blockrelay {
 namespace {
@@ -74,6 +75,21 @@ TEST(Delivery, ReportsTheLossOfAFinalDatagramSoonAfterOneRtt) {
   network.poll_endpoints();
   network.get_model().remove_partition(partition_id);
   EXPECT_TRUE(network.run_until([&] { return sender.lost_datagrams.size() == 1; }, 140ms));
+}
+
+TEST(Delivery, SendsNoPingAfterAShortMessageOnAnIdleLink) {
+  StarNetwork network({.uplink_mbps = 20, .rtts = {100ms}});
+  network.advance_time(10s);
+  Transport& transport = *network.get_sender().transport;
+  const std::uint64_t initial_bytes = transport.get_link_statistics(0).sent_bytes;
+  constexpr int kMessageCount = 40;
+  for (int index = 0; index < kMessageCount; ++index) {
+    transport.send_message(0, Channel::kControl, share_bytes(Bytes(1)));
+    network.poll_endpoints();
+    network.advance_time(50ms);
+  }
+  EXPECT_LT(transport.get_link_statistics(0).sent_bytes - initial_bytes,
+            1.5 * kMessageCount * kPacketOverheadBytes);
 }
 
 TEST(Delivery, ReachesASilentPeerSoonAfterItsReturnOnAnIdleLink) {
