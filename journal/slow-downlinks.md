@@ -66,3 +66,59 @@ Rows have 6 to 16 blocks and a standard error of about 1%, and compare only with
 | Only 40% of the body follows an offer | 5 MB: 5% fewer bytes, and 3.7% slower |
 
 Shorter descriptors were not built. Omitting a signature that the peer already has would save 0.4% of the bytes, or 7 ms at 130 MB.
+
+## Large blocks: late stripes
+
+At 326 MB a bottleneck still received 4 to 5.5% duplicates. Each short dip ended the saturation, and its late stripes then moved. It now leaves them for 2 s, or until the
+list is about to end: 1.305 times the need became 1.282, and t95 5,173 became 5,128 (48 nodes, a fast disk, seeds 201 and 202). Skipping the queue's periodic drain after
+such a dip gained nothing.
+
+## Small blocks
+
+5 MB without trees, on 300 nodes, cost 3.6 times the required bytes. In percent of the used symbols:
+
+| Item | Share | Cause |
+| --- | --- | --- |
+| Pushed duplicates | 160 to 215, on 100 nodes | Three to five peers push each early stripe before the first answer |
+| Body from parents, after the completion | 70 to 100 | The estimates include the surplus, so every peer looked needy. A holder then sent a quarter of that deficit on each stripe. |
+| Surplus manifest | 35 to 40 | |
+| Headers and descriptors of all these | 35 to 40 | |
+
+| Variant, seed 1 | t95 | Wire ratio |
+| --- | --- | --- |
+| 4f79836's rules | 289 | 3.70 |
+| No push that would arrive 140; 100; 60 ms after the peer's announcement | 289; 293; 294 | 3.36; 3.21; 3.17 |
+| Pushes only on the four shortest links | 303 | 2.97 |
+| No regeneration | 294 | 3.29 |
+| No surplus | 313 | 2.24 |
+| No push | 362 | 3.25 |
+| Neither | 397 | 1.91 |
+
+**A ratio of 1.5 therefore costs more than a third of the time.** Without standing trees, a node can avoid a duplicate only by a round trip.
+
+Chosen: no push arrives later than the stream's nominal duration plus 30 ms, pushes reach 1.2 round trips instead of 1.4, and a holder sends at most three quarters of a deficit.
+
+| Seeds 201 to 203, with other changes of the same day | Before | After |
+| --- | --- | --- |
+| 5 MB, 300 nodes | 322; 3.54 | 324; 2.79 |
+| 12 MB, 150 nodes | 366; 1.97 | 369; 1.85 |
+| 5 MB, 200 nodes, of which 10% withhold | 335; 3.16 | 342; 2.60 |
+
+Two further savings were withdrawn ([patch](../experiments/downlink_rules/short_streams.patch)). With both, 5 MB cost 2.46. No regeneration for short streams made withholding peers
+4 to 11% more harmful. A surplus of 1.5 instead of 2 made three nodes 18 to 26% slower, because the producer's own stripes no longer carried the whole manifest.
+
+## The field
+
+`field.toml` on 200 nodes received 173 to 196% of its used symbols, which is a wire ratio of 1.50.
+
+| Item | Share |
+| --- | --- |
+| Body after the completion, in flight or for needier subscribers | 28 to 40 |
+| Tree messages between the blocks, with their acknowledgements and pings, and probes | 7 to 24 |
+| Surplus manifest | 10 to 11 |
+| Headers and descriptors | 13 to 14 |
+| Duplicates before the completion | 6 to 7 |
+
+A link that carries only short messages now sends no ping behind them, which had doubled those packets. The ratio fell from 1.554 to 1.527 with all of this section's rules
+(100 nodes; t95 898 and 904 ± 15). The first row is the price of needs from 1 to 9%: a stripe's relay carries the highest need of its subtree. Without regeneration the
+ratio is 0.03 lower, and t95 5% higher.
