@@ -6,6 +6,7 @@
 #include <map>
 
 #include "block/list_segment.h"
+#include "stream/block_series.h"
 #include "stream/datagram_router.h"
 #include "stream/parameters.h"
 #include "stream/pool_sources.h"
@@ -184,8 +185,12 @@ class StreamPropagation final : public Propagation {
     double other_symbol_rate = 0;
     for (const StreamEntry& other : streams_.get_entries()) {
       if (&other == entry || other.finish_time) continue;
-      other_symbol_rate +=
-          std::min(other.stream->get_demand().get_symbol_rate(), 2 * demand.get_symbol_rate());
+      const double rate = other.stream->get_demand().get_symbol_rate();
+      const StreamState& state = other.stream->get_state();
+      // The members of a series take turns without waiting.
+      const bool is_same_series =
+          state.is_segment_of_same_list(entry->stream->get_state()) && state.segment->series_height;
+      other_symbol_rate += is_same_series ? rate : std::min(rate, 2 * demand.get_symbol_rate());
     }
     return demand.is_completion_expected(now, other_symbol_rate);
   }
@@ -298,6 +303,8 @@ class StreamPropagation final : public Propagation {
         BlockStream::Options{next_handle_++, announcement, transport_, *batch_cache_, counters_,
                              peer_history_, need_fraction, announcement_latency, is_producer},
         sink);
+    series_.add_stream(stream->get_state(), need_fraction.value_or(kNominalNeedFraction),
+                       is_series_member(now, announcement, is_producer));
     const Header& header = announcement.signed_header.header;
     router_.visit_links([&](LinkId link_id) {
       if (!can_carry_stream(link_id, *stream)) return;
@@ -311,11 +318,19 @@ class StreamPropagation final : public Propagation {
     return streams_.add_stream(std::move(stream));
   }
 
+  bool is_series_member(TimePoint now, const Announcement& announcement, bool is_producer) const {
+    bool is_member = series_.is_member(now, announcement, is_producer);
+    router_.visit_links([&](LinkId link_id) { is_member &= can_carry_segments(link_id); });
+    return is_member;
+  }
+
   bool can_carry_segments(LinkId link_id) const {
     return transport_.get_link_statistics(link_id).wire_version >= kMinSegmentWireVersion;
   }
 
   bool can_carry_stream(LinkId link_id, const BlockStream& stream) const {
+    // A status of a series has the paths of a segment's.
+    if (stream.get_state().segment && !can_carry_segments(link_id)) return false;
     return is_header_supported(stream.get_state().announcement.signed_header.header,
                                transport_.get_link_statistics(link_id).wire_version);
   }
@@ -358,7 +373,8 @@ class StreamPropagation final : public Propagation {
     if (compute_geometry(announcement).row_counts.body >= kMinSampledRowCount) {
       announcement.sample_hash = compute_sha256({encoder->get_sample()});
     }
-    announcement.uses_standing_trees = should_use_trees(now, announcement);
+    announcement.uses_standing_trees = should_use_trees(now, announcement) &&
+                                       !is_series_member(now, announcement, /*is_producer=*/true);
     sign_announcement(announcement, stream_key);
     StreamEntry& entry = add_stream(now, announcement, 0ms, nullptr, encoder != nullptr);
     if (encoder) entry.stream->start_encoding(job_runner_, encoder, stream_key);
@@ -468,6 +484,7 @@ class StreamPropagation final : public Propagation {
   StandingTrees trees_{transport_, peer_history_};
   StreamTable streams_;
   PublishQueue publishes_{streams_};
+  BlockSeries series_{streams_};
   StreamHandle next_handle_ = 0;
   DatagramRouter router_{counters_};
   decltype(ProducerContext::find_block_age) find_block_age_;

@@ -50,7 +50,9 @@ bool StreamState::is_final_segment() const {
 bool StreamState::is_segment_of_same_list(const StreamState& other) const {
   const auto get_list_key = [](const StreamState& state) {
     const Header& header = state.announcement.signed_header.header;
-    return std::tie(header.producer_key, header.height, header.parent_id, state.is_producer);
+    const std::optional<std::uint64_t> series_height = state.segment->series_height;
+    return std::tuple(header.producer_key, series_height.value_or(header.height),
+                      series_height ? BlockId{} : header.parent_id, state.is_producer);
   };
   return segment && other.segment && get_list_key(*this) == get_list_key(other);
 }

@@ -128,6 +128,8 @@ struct SegmentSchedule : SegmentExtent {
   /// At the producer: when its peers last reported progress with this segment, and with an earlier
   /// one.
   TimePoint confirmation_time = kDistantPast, preceding_confirmation_time = kDistantPast;
+  /// For a whole block in a series (see block_series.h): the height of the first.
+  std::optional<std::uint64_t> series_height;
 
   /// Returns 0 before due_time.
   Duration get_lateness(TimePoint now) const { return now - std::min(now, due_time); }
@@ -214,7 +216,7 @@ struct StreamState {
   const bool is_producer;
   /// Bytes matter more than time, so no symbol is sent speculatively.
   const bool is_background;
-  /// Set if the stream's object is a segment.
+  /// Set if the stream's object is a segment, or a block in a series.
   std::optional<SegmentSchedule> segment;
   /// The sum of the link latencies on the announcement's path to this node.
   Duration announcement_latency{};

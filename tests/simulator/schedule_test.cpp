@@ -1,4 +1,6 @@
 // The times and bytes that the stream's policies reach together, in virtual time.
+#include <numeric>
+
 #include "tests/simulator/block_times.h"
 
 namespace blockrelay::testnet {
@@ -100,6 +102,22 @@ TEST(Schedule, AnEmptyPoolFetchesASegmentedBlockOnceItsPeersHaveIt) {
                                     .cold_node_percent = 10}});
   const auto& block = report.at("blocks").at(0);
   EXPECT_LT(get_first_fetched_ms(block), block.at("t50_ms").get<double>() + 400);
+}
+
+TEST(Schedule, ADenseChainBuildsNoBacklog) {
+  const nlohmann::json report =
+      simulate_report({.network = {.node_count = 16, .scale = 4},
+                       .workload = {.block_count = 20,
+                                    .block_interval_s = 0.18,
+                                    .producer_count = 1,
+                                    .producer_selection = ProducerSelection::kMedianUplink,
+                                    .open_loop = true}});
+  const std::vector<double> times_ms = get_block_times(report);
+  const auto get_mean_ms = [&](std::size_t first_index) {
+    return std::accumulate(&times_ms[first_index], &times_ms[first_index + 4], 0.0) / 4;
+  };
+  EXPECT_LT(get_mean_ms(15), get_mean_ms(7) + 100);
+  EXPECT_GT(report.at("summary").at("stream_only_percent"), 97);
 }
 
 TEST(Schedule, ABurstArrivesInOrderWithoutAFetch) {

@@ -1,0 +1,76 @@
+# 256 MB beside gossip
+
+**Problem.** `capacity.toml` took 3.4 s on 1,000 nodes and 3.7 s on 8,000, against a target of 3.0. Equal lines without gossip took 0.4 s less. A chain of 32 MB blocks
+sustained 128 MB/s instead of 160. Figures are t95 in ms with modelled nodes. One block varies by about 3% under any change.
+
+## Causes
+
+A trace recorded each node's queue and rate samples, and each stripe's parent and arrival times.
+
+| Finding | Evidence |
+| --- | --- |
+| A node had no rate sample for the first 1.3 s | Each segment's announcement started a new burst, which discarded the feedback in flight. That feedback takes 200 to 300 ms, and segments follow every 190. |
+| The pacer ignored what the node then learnt | It kept 47% of the capacity, where gossip leaves 28% of the slowest line. |
+| Fast uplinks were idle for a fifth of the time | In 60% of that time, all their peers already had parents. |
+| **Nodes with a downlink load of 14% counted as saturated** | The rule was a delay of 10 ms on half of the links, which the senders' own queues cause. Such a node takes parents for only 400 ms, so the offers waited 470 ms at the roots and 230 ms at the next hop. |
+| Without that error, half of the stripes changed their parents | A stripe that had not started 150 ms after the first had finished counted as stopped. 9% of the symbols were duplicates. |
+
+## Each step
+
+These are means of four blocks on 250 nodes, with seeds 1 and 2, which also tuned the constants.
+
+| Step | Before | After |
+| --- | --- | --- |
+| Samples survive a segment's start, and the pacer follows a constant flow's remainder (seed 1 only; drops fall from 80,000 to 8,000) | 3,168 | 3,042 |
+| Rare stripes and fast peers first, one window duration for all uplinks, roots by uplink instead of its square | 3,091 | 2,980 |
+| Saturation means grants | 2,980 | 2,835 |
+| A stripe may be 400 ms late (after the [changes for slow downlinks](slow-downlinks.md)) | 2,779 | 2,710 |
+
+`operators.toml` at 33 and 130 MB changed by under 1% with the first and third step, and `targets/tcp` not at all with the first. With the fourth, 128 MB on 80 nodes are within 3% under
+`crash` and `withhold`, and **7% slower** under `false-claims` (one block).
+
+## The rate
+
+The queue's growth gives the rate that is left: what was sent, less the capacity times the growth. It is exact while the queue is not empty, so draining samples count too.
+
+| Option | Assessment |
+| --- | --- |
+| A paced train while idle | Not built. It sees 60 ms of the gossip, minutes before the block. |
+| A window on the bytes in flight | Not built. It cannot tell a TCP flow's queue from the node's own. |
+| Every sample with a queue | A standing queue of another flow confirms any rate, so the rate would spiral down. |
+| Only growing queues lower it, and any higher sample raises it | Slow nodes overestimated by 15 to 20%, and kept 50 ms of queue. |
+| **Changing queues in both directions; the pacer follows after two samples of growth without loss** | Chosen. The median error is +6%. |
+
+## Offers
+
+A throwaway model without transport takes 0.6 s per run, and chose the weights: 400 nodes, six seeds. It predicted a gain of 180 ms, and the simulator gave 110.
+
+| Model | t95 |
+| --- | --- |
+| The earlier weights | 2,879 |
+| 500 ms instead of 150 for a slow peer | 2,811 |
+| And 500 ms for a stripe that all peers have | 2,789 |
+| And the same window duration for all uplinks, with two smaller changes | 2,698 |
+| A larger window for rare stripes, for short paths, or for stripes that have arrived | 2,980 to 3,230: the other stripes' last peers starve |
+| A smaller window at the list's end, from the third row | 2,923 |
+| The chosen weights on 3,000 nodes, two seeds | 2,795. No single weight, more pushing or a shorter tick gained over 10 ms. |
+
+In the simulator, windows of 360, 450 and 600 ms were 2, 6 and 10% slower than 280. Starting the timeouts at the sixth whole stripe gained as much as the 400 ms, and cost 8 to 13% under `crash`.
+
+## A chain as one sequence
+
+At 0.2 s per block, the producer sent 1.1 times the manifest and 1.3 times the body, and the standing trees needed 0.235 s per block. Such blocks now join a `SegmentSequence`, without a change of the wire.
+These runs have 48 nodes and one seed each, and slightly earlier rules for the start.
+
+| Case | Single streams | Series |
+| --- | --- | --- |
+| The 28th block at 0.2 s | 1,858, and rising by 35 per block | 1,001 |
+| The 22nd at 0.18 s (178 MB/s) | 2,038 | 1,054 |
+| The 22nd at 0.2 s after a tenth was killed; began to withhold | 2,349; 2,565 | 961; 1,261 |
+| The last of a burst of 16 | 3,700 | 3,216 |
+
+**A series adds about 0.3 s to a block.** One that started with a burst's second block made that block take 1,099 instead of 741, and one that started with the third broke the test that no block of a burst of five
+follows its parent by more than a single block's time. It starts with the sixth, when the surplus has cost as much, and that block still has the step. A rule by the last interval alone changed the mode whenever the
+publish window paused, and took 3,822 for the burst.
+
+Blocks below 256 symbols form no series. In random seed 13024 they gained 2.3 s from one. That run ends 15 s after its last publish call, so a node that was catching up through 2.8 Mbit/s then missed its end.
