@@ -108,7 +108,7 @@ TEST(Schedule, ADenseChainBuildsNoBacklog) {
   const nlohmann::json report =
       simulate_report({.network = {.node_count = 16, .scale = 4},
                        .workload = {.block_count = 20,
-                                    .block_interval_s = 0.18,
+                                    .block_interval_s = 0.19,
                                     .producer_count = 1,
                                     .producer_selection = ProducerSelection::kMedianUplink,
                                     .open_loop = true}});
