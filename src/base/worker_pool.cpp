@@ -10,6 +10,7 @@
 
 #include "base/background_thread.h"
 #include "base/cores.h"
+#include "base/time_slice.h"
 
 namespace blockrelay {
 
@@ -42,7 +43,10 @@ WorkerPool::WorkerPool(const char* thread_name, std::size_t thread_count,
 WorkerPool::~WorkerPool() = default;
 
 void WorkerPool::submit_task(std::function<void()> task) {
-  boost::asio::post(state_->context, std::move(task));
+  boost::asio::post(state_->context, [task = std::move(task)] {
+    set_time_slice(TimeSlice::kWorker);
+    task();
+  });
 }
 
 void WorkerPool::stop_workers() {

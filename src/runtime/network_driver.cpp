@@ -38,14 +38,12 @@ NetworkDriver::NetworkDriver(const SocketAddress& listen_address, const NodeKey&
 }
 
 void NetworkDriver::run_engine(Engine& engine, Transport& transport) {
-  std::optional<TimeSlice> time_slice;
   attach_engine(engine, transport);
   running_transport_ = &transport;
   while (!is_stop_requested_) {
     // On a saturated host, prompt wake-ups only make the batches smaller.
-    const TimeSlice required_slice =
-        transport.get_host_load().is_overloaded(now_) ? TimeSlice::kWorker : TimeSlice::kShort;
-    if (std::exchange(time_slice, required_slice) != required_slice) set_time_slice(required_slice);
+    enable_short_time_slices(!transport.get_host_load().is_overloaded(now_));
+    set_time_slice(TimeSlice::kShort);
     const Wait wait = get_next_wait();
     const auto select_descriptor = [&](int descriptor) {
       return wait.is_ended_by_packet ? descriptor : -1;
