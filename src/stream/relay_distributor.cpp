@@ -62,7 +62,11 @@ class RelayDistributor final : public Distributor {
   /// them at once.
   LinkSet find_delayed_links(TimePoint now) const {
     LinkSet links;
-    if (state_.links.empty() || state_.segment || state_.is_overloaded(now)) return links;
+    // After another stream, the queue may be that of the peer's downlink.
+    if (state_.links.empty() || state_.segment || state_.is_overloaded(now) ||
+        state_.get_waiting_end_time() != kDistantPast) {
+      return links;
+    }
     // A delay that all links have is this node's own.
     const Duration own_delay =
         std::ranges::min_element(state_.links, {}, &StreamLink::queue_delay)->queue_delay;
