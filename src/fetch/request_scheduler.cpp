@@ -22,7 +22,7 @@ constexpr std::uint64_t kEarlySampleRankCount = 6;
 void RequestScheduler::add_download(BlockDownload& download) {
   // They would delay the requests for this block.
   for (auto& [link_id, pipeline] : pipelines_) pipeline.cancel_waiting_requests();
-  downloads_.insert(downloads_.begin(), {&download});
+  downloads_.push_back({&download});
   sort_downloads();
 }
 
@@ -163,12 +163,24 @@ bool RequestScheduler::send_next_request(TimePoint now, RequestPipeline& pipelin
           now, pipeline.get_link_id(), pipeline.get_target_reply_bytes(), may_wait);
       if (!request) continue;
       send_request(now, pipeline, *entry->download, *request);
-      std::rotate(entry, entry + 1,
-                  std::ranges::upper_bound(downloads_, entry->rank, {}, &RankedDownload::rank));
+      charge_turn(entry, pipeline.get_requests().back().estimated_bytes);
       return true;
     }
   }
   return false;
+}
+
+void RequestScheduler::charge_turn(std::vector<RankedDownload>::iterator entry,
+                                   std::size_t reply_bytes) {
+  entry->turn_bytes += reply_bytes;
+  const auto end = std::ranges::upper_bound(downloads_, entry->rank, {}, &RankedDownload::rank);
+  if (std::none_of(entry + 1, end, [&](const RankedDownload& other) {
+        return other.download->get_header().get_list_bytes() <= entry->turn_bytes;
+      })) {
+    return;
+  }
+  entry->turn_bytes = 0;
+  std::rotate(entry, entry + 1, end);
 }
 
 void RequestScheduler::send_request(TimePoint now, RequestPipeline& pipeline,

@@ -10,6 +10,9 @@ using PipelineMap = std::map<LinkId, RequestPipeline>;
 /// Keeps every peer's window full, starting with the peer that would answer soonest. A block's rank
 /// is the number of blocks that must be delivered before it, as far as its height and the other
 /// downloads show. Lower ranks go first, and equal ones take turns, so no branch starves another.
+/// A turn lasts for the bytes of the smallest such block. Rationale: one of several competitors is
+/// then complete early and supplies their common transactions, and none waits longer than with
+/// equal shares.
 class RequestScheduler {
  public:
   /// The arguments must outlive this object.
@@ -34,6 +37,8 @@ class RequestScheduler {
   struct RankedDownload {
     BlockDownload* download;
     std::uint64_t rank = 0;
+    /// Requested in its current turn.
+    std::size_t turn_bytes = 0;
   };
   struct PeerEstimate {
     RequestPipeline* pipeline;
@@ -41,6 +46,8 @@ class RequestScheduler {
   };
 
   void sort_downloads();
+  /// Moves entry behind the others of its rank if its turn has ended.
+  void charge_turn(std::vector<RankedDownload>::iterator entry, std::size_t reply_bytes);
   /// Returns false if the peer can answer no unclaimed request.
   bool send_next_request(TimePoint now, RequestPipeline& pipeline);
   void send_request(TimePoint now, RequestPipeline& pipeline, BlockDownload& download,

@@ -67,18 +67,24 @@ TEST_F(RequestSchedulerTest, LeavesADistantPeerIdleIfANearOneFinishesSooner) {
   EXPECT_EQ(get_requests(2).size(), 3);
 }
 
-TEST_F(RequestSchedulerTest, AlternatesBetweenTheNextBlocksAheadOfAHigherOne) {
+TEST_F(RequestSchedulerTest, RequestsTheNextBlocksInTurnAheadOfAHigherOne) {
   add_peer(1, 100ms);
   const BlockId higher_id = add_download(5'000, /*height=*/50);
-  add_download(5'000, /*height=*/11, FetchMode::kWhole);
-  add_download(5'000, /*height=*/3);
+  const BlockId large_id = add_download(5'000, /*height=*/3);
+  const BlockId small_id = add_download(1'000, /*height=*/11, FetchMode::kWhole);
   scheduler.set_tip_height(10);
   scheduler.send_requests(now);
   const auto requests = get_requests(1);
   ASSERT_GT(requests.size(), 4);
   EXPECT_FALSE(pipelines.at(1).has_window_space());
   EXPECT_EQ(std::ranges::count(requests, higher_id, &FetchRequest::block_id), 0);
-  EXPECT_EQ(std::ranges::adjacent_find(requests, {}, &FetchRequest::block_id), requests.end());
+  std::map<BlockId, std::size_t> transaction_counts;
+  for (const FetchRequest& request : requests) {
+    if (transaction_counts[small_id] < 1'000)
+      transaction_counts[request.block_id] += request.mask.count();
+  }
+  EXPECT_EQ(transaction_counts[small_id], 1'000);
+  EXPECT_NEAR(transaction_counts[large_id], 1'000, kChunkTransactionCount);
 }
 
 TEST_F(RequestSchedulerTest, WindowDoesNotGrowWithTheQueueThatItFills) {

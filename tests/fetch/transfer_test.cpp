@@ -65,7 +65,7 @@ TEST_F(FetchTransfer, DividesALargeChunkAndReadsItFromEachDiskOnce) {
   for (const LinkId link_id : client.peers) EXPECT_EQ(network.get_node(link_id).disk_read_count, 1);
 }
 
-TEST_F(FetchTransfer, CompetitorsShareThePeersAndOvertakeAHigherBlock) {
+TEST_F(FetchTransfer, CompetitorsFollowEachOtherAndOvertakeAHigherBlock) {
   const SignedHeader distant_parent{{.height = 100}};
   const std::array blocks{make_random_block(random, 80'000, {&distant_parent}),
                           make_random_block(random, 15'000), make_random_block(random, 15'000)};
@@ -73,12 +73,25 @@ TEST_F(FetchTransfer, CompetitorsShareThePeersAndOvertakeAHigherBlock) {
     network.cache_at_peers(block);
     client.fetch_block(*block, block == blocks[0] ? FetchMode::kMatched : FetchMode::kWhole);
   }
-  network.run_until([&] { return client.cached_blocks.size() == 1; });
-  EXPECT_LT(to_milliseconds(network.run_until([&] { return client.cached_blocks.size() == 2; })),
-            80);
+  const Duration first_time = network.run_until([&] { return client.cached_blocks.size() == 1; });
+  const Duration gap = network.run_until([&] { return client.cached_blocks.size() == 2; });
+  // With equal shares, both take 480 ms.
+  EXPECT_LT(to_milliseconds(first_time), 380);
+  EXPECT_LT(to_milliseconds(first_time + gap), 500);
   EXPECT_FALSE(client.has_block(*blocks[0]));
   network.run_until_complete();
   EXPECT_TRUE(client.has_block(*blocks[0]));
+}
+
+TEST_F(FetchTransfer, ALargeCompetitorDelaysABlockNoMoreThanAnEqualShareWould) {
+  const BlockPtr large_block = make_random_block(random, 100'000);
+  const BlockPtr block = make_random_block(random, 15'000);
+  for (const BlockPtr& competitor : {large_block, block}) {
+    network.cache_at_peers(competitor);
+    client.fetch_block(*competitor, FetchMode::kWhole);
+  }
+  network.run_until([&] { return client.has_block(*block); });
+  EXPECT_LT(client.fetcher.get_counters().received_bytes, 2.3 * block->header.get_list_bytes());
 }
 
 TEST_F(FetchTransfer, FetchesAParentBeforeItsChild) {
