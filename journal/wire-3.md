@@ -21,6 +21,7 @@ A link uses the highest version that both ends offer. Version 3 changes only the
 | A [request for pool transactions](pool-fetch.md), and the announcement of a match | Not sent. The peer supplies verified chunks. |
 | A notice that the ledger has signed | Not sent. The peer gets the block through offers. |
 | A [sorted manifest](sorted-blocks.md) | Relayed unchanged, and the peer fetches the block. Only segments have one by default. |
+| A [preannouncement](serial-stages.md) | Not sent. The peer gets offers with the block. |
 | Parts, deltas and seals | The same as in 0.5.0 |
 | A header beyond 2,097,152 transactions or 512 MiB | Never sent or listed, because 0.5.0 bans its sender |
 

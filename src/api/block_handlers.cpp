@@ -67,8 +67,12 @@ BlockBody receive_published_body(ApiRequest& request, PublishProgress& progress,
                                  const std::optional<SignedHeader>& header) {
   Publication& publication = *progress.publication;
   const auto prefix_parameter = request.find_parameter("prefix_count");
-  if (!request.query.contains("draft") && !prefix_parameter)
+  if (!request.query.contains("draft") && !prefix_parameter) {
+    if (const auto list_bytes = request.exchange.get_content_length();
+        list_bytes && !header && !has_handle_format(request))
+      publication.preannounce_block(*list_bytes);
     return receive_block_body(request, publication.make_segment_handler(header));
+  }
   const DraftId draft_id = parse_hex_array<32>("draft", request.get_parameter("draft"));
   const std::size_t prefix_count = parse_unsigned("prefix_count", prefix_parameter.value_or("0"));
   BlockBody remainder = receive_block_body(

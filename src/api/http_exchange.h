@@ -26,6 +26,7 @@ class HttpExchange {
   const HttpHead& get_head() const { return head_; }
   std::string_view get_header(std::string_view name) const { return connection_.get_header(name); }
 
+  std::optional<std::uint64_t> get_content_length() const { return head_.body_bytes; }
   /// Precedes read_body, and answers `Expect: 100-continue`. Returns an upper bound of the body's
   /// size. Either function throws HttpError 413 as soon as the body is known to exceed max_bytes.
   std::size_t accept_body(std::size_t max_bytes);

@@ -34,6 +34,7 @@ class BlockTransfer {
 
   // As in Engine.
   SignedHeader complete_header(Header header, const IndexLookups& lookups) const;
+  void preannounce_block(TimePoint now, const BlockId& parent_id, std::size_t list_bytes);
   void publish_block(TimePoint now, BlockPtr block, const IndexLookups& lookups,
                      PublishCallback callback);
   DraftId create_draft(TimePoint now, std::uint64_t height,

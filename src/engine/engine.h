@@ -232,6 +232,10 @@ class Engine {
   /// Like get_draft, but also returns the parts of a received draft, up to the first gap.
   virtual TransactionSequence read_draft(const DraftId& draft_id) const = 0;
 
+  /// Lets the network choose the routes of a block that this node will sign, while its list is
+  /// being read. Does nothing if the block would gain nothing.
+  virtual void preannounce_block(TimePoint now, const BlockId& parent_id,
+                                 std::size_t list_bytes) = 0;
   /// Returns the ID under which send_segment streams the request's list, or nothing if the block
   /// should be complete first. publish_block ends the sequence.
   virtual std::optional<DraftId> start_sequence(TimePoint now, const SequenceRequest& request,

@@ -73,6 +73,9 @@ class NodeEngine final : public Engine, TransportListener {
   void delete_draft(TimePoint now, const DraftId& draft_id) override {
     transfer_.delete_draft(now, draft_id);
   }
+  void preannounce_block(TimePoint now, const BlockId& parent_id, std::size_t list_bytes) override {
+    transfer_.preannounce_block(now, parent_id, list_bytes);
+  }
   std::optional<DraftId> start_sequence(TimePoint now, const SequenceRequest& request,
                                         const ListSegment& first_segment) override {
     return transfer_.start_sequence(now, request, first_segment);

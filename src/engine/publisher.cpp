@@ -7,6 +7,8 @@ namespace {
 
 /// Covers reconnection after a restart. A peer that connects later fetches the block.
 constexpr Duration kLatestBlockQueryDuration = 5s;
+/// With the length prefix. Only the budget of the offers depends on it.
+constexpr std::size_t kNominalEntryBytes = 217;
 
 }  // namespace
 
@@ -90,6 +92,20 @@ DraftOrigin Publisher::make_header_origin(const SignedHeader& header, std::uint6
   }
   throw InputError(fmt::format("block_id={} authorizes no segments of this node at height={}",
                                to_hex(header.block_id), height));
+}
+
+std::optional<SignedHeader> Publisher::make_preannounced_header(std::uint64_t height,
+                                                                std::size_t list_bytes) const {
+  if (!producer_key_) return std::nullopt;
+  const auto transaction_count = static_cast<std::uint32_t>(list_bytes / kNominalEntryBytes);
+  const Header header{.chain_id = kPreannouncementChainId,
+                      .height = height,
+                      .transaction_count = transaction_count,
+                      .transaction_bytes = list_bytes - kLengthPrefixBytes * transaction_count,
+                      .producer_key = producer_key_->get_public_key(),
+                      .stream_key = producer_key_->get_public_key()};
+  if (validator_.check_policy(header)) return std::nullopt;
+  return sign_header(header, *producer_key_);
 }
 
 void Publisher::load_latest_block(const BlockId& latest_block_id) {

@@ -24,6 +24,9 @@ class Publisher {
   /// The same for the segments of a block that the ledger has signed. Throws InputError unless
   /// header authorizes a key of this node at height.
   DraftOrigin make_header_origin(const SignedHeader& header, std::uint64_t height) const;
+  /// Returns a header that is no block's, or nothing unless this node may sign a block at height.
+  std::optional<SignedHeader> make_preannounced_header(std::uint64_t height,
+                                                       std::size_t list_bytes) const;
   /// Returns null if this node lacks the key.
   const SigningKey* find_stream_key(const PublicKey& public_key) const;
 

@@ -12,11 +12,28 @@ constexpr std::size_t kMaxUnsavedBytesForPublish = 512 << 20;
 /// Bound the memory of the publish calls that wait for the PublishWindow, and the wait of each.
 constexpr std::size_t kMaxWaitingPublishBytes = 512 << 20;
 constexpr Duration kMaxPublishWait = 20s;
+/// A shorter list is hashed within a few ticks.
+constexpr std::size_t kMinPreannouncedListBytes = 8 << 20;
 
 }  // namespace
 
 SignedHeader BlockTransfer::complete_header(Header header, const IndexLookups& lookups) const {
   return publisher.complete_header(std::move(header), lookups);
+}
+
+void BlockTransfer::preannounce_block(TimePoint now, const BlockId& parent_id,
+                                      std::size_t list_bytes) {
+  const std::uint64_t tip_height = index_.get_tip().height;
+  update_publish_window(now);
+  // During a backlog, a stream's offers already have time until its turn.
+  if (list_bytes < kMinPreannouncedListBytes || list_bytes > kMaxWholeListBytes ||
+      !publish_window_.is_empty() || index_.find_delivered_height(parent_id) != tip_height) {
+    return;
+  }
+  const auto header = publisher.make_preannounced_header(tip_height + 1, list_bytes);
+  if (header)
+    propagation->preannounce_block(now, *header,
+                                   *publisher.find_stream_key(header->header.stream_key));
 }
 
 void BlockTransfer::publish_block(TimePoint now, BlockPtr block, const IndexLookups& lookups,

@@ -21,6 +21,8 @@ namespace blockrelay {
 /// Marks the header of a draft's part. It is the hash of no known chain name.
 constexpr Hash kDraftPartChainId{1};
 constexpr Hash kDraftDeltaChainId{2};
+/// Marks the header that a node signs to preannounce a block.
+constexpr Hash kPreannouncementChainId{4};
 
 /// Such a stream must not delay any other.
 inline bool is_background_stream(const Header& header) {
@@ -136,6 +138,10 @@ class Propagation : public TransportListener {
 
   /// This node expects to publish the block of a verified notice.
   virtual void give_notice(TimePoint /*now*/, const TurnNotice& /*notice*/) {}
+  /// This node is reading the list of a block of about header's size. The producer has signed
+  /// header, which stream_key matches.
+  virtual void preannounce_block(TimePoint /*now*/, const SignedHeader& /*header*/,
+                                 const SigningKey& /*stream_key*/) {}
   /// Starts to spread a local block, which may not be saved yet. stream_key matches its header.
   virtual void publish_block(TimePoint now, BlockPtr block, const SigningKey& stream_key) = 0;
   /// Returns true if publish_block would spread the segments of a list to nearly all peers.

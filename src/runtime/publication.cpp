@@ -21,6 +21,12 @@ Publication::~Publication() {
   }
 }
 
+void Publication::preannounce_block(std::size_t list_bytes) {
+  runtime_.call_engine([&](Engine& engine, TimePoint now) {
+    engine.preannounce_block(now, parent_id_, list_bytes);
+  });
+}
+
 void Publication::send_segment(const SequenceRequest& request, ListSegment segment) try {
   if (segment.first_index > 0 && !sequence_id_) return;
   runtime_.call_engine([&](Engine& engine, TimePoint now) {

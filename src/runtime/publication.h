@@ -19,6 +19,9 @@ class Publication {
   Publication(const Publication&) = delete;
   ~Publication();
 
+  /// Call before reading a list that is the whole block, if the node signs that block. Rationale:
+  /// the ledger's own header must not leave the node in a request that may yet be refused.
+  void preannounce_block(std::size_t list_bytes);
   /// header is empty if the node signs the block itself. draft_id is set if the block is that draft
   /// followed by the list. The transactions that the result receives become public, even if the
   /// request then fails.

@@ -78,7 +78,7 @@ Announcement read_announcement(WireReader& reader) {
   const bool is_empty = transaction_count == 0;
   StreamLayout& layout = announcement.layout;
   announcement.code = static_cast<AnnouncedCode>(
-      reader.read_varint("code", static_cast<std::uint8_t>(AnnouncedCode::kRandomLinear)));
+      reader.read_varint("code", static_cast<std::uint8_t>(AnnouncedCode::kPreannouncement)));
   layout.manifest_bytes =
       check_range("manifest_bytes", reader.read_varint("manifest_bytes"), is_empty ? 0 : 1,
                   is_empty ? 0 : get_max_manifest_bytes(transaction_count));

@@ -6,8 +6,8 @@
 namespace blockrelay {
 
 /// Only a producer of version 0.3.0 announces kRandomLinear. A node refuses that stream and fetches
-/// the block.
-enum class AnnouncedCode : std::uint8_t { kReedSolomon = 0, kRandomLinear = 1 };
+/// the block. A stream with kPreannouncement has no symbols; see Preannouncements.
+enum class AnnouncedCode : std::uint8_t { kReedSolomon, kRandomLinear, kPreannouncement };
 
 /// A block without transactions has manifest_bytes = 0 and no symbols.
 struct Announcement {

@@ -40,6 +40,10 @@ class BlockStream {
   bool has_link(LinkId link_id) const { return links_by_id_.contains(link_id); }
 
   [[nodiscard]] DatagramResult handle_datagrams(TimePoint now, LinkId link_id, DatagramRun run);
+  /// See StreamPlanner::inherit_status.
+  void inherit_status(TimePoint now, LinkId link_id, const StreamStatus& status) {
+    if (has_link(link_id)) planner_.inherit_status(now, *find_link(link_id), status);
+  }
   void handle_loss(LinkId link_id, DatagramTag tag);
   void handle_demand_change(TimePoint now);
   /// The sink is no longer used. The stream keeps relaying.

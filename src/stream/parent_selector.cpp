@@ -43,7 +43,8 @@ void ParentSelector::accept_offer(TimePoint now, std::uint32_t stripe, StreamLin
   if (!is_held) routes_[stripe].data_deadline += kLatencyMargin;
   if (!is_first) return;
   state_.accepted_stripes |= 1U << stripe;
-  const Duration offer_latency = now - state_.start_time + state_.announcement_latency;
+  const Duration offer_latency =
+      now - state_.start_time + state_.announcement_latency + state_.offer_lead;
   state_.path_latencies[stripe] =
       link.peer_status.is_producer ? 0ms : std::max(link.rtt / 2, offer_latency - kRootLatency);
 }

@@ -81,6 +81,16 @@ void StreamPlanner::handle_status(TimePoint now, StreamLink& link, const StreamS
   if (is_retry) parents_.handle_subscriber_retry(now, link);
 }
 
+void StreamPlanner::inherit_status(TimePoint now, StreamLink& link, const StreamStatus& status) {
+  if (link.peer_status.sequence_number > 0) return;
+  link.peer_status = {.is_producer = status.is_producer,
+                      .routed = status.routed,
+                      .offered = status.offered,
+                      .subscribed = status.subscribed};
+  parents_.handle_offers(now, link);
+  schedule_plan(now);
+}
+
 void StreamPlanner::handle_new_symbol(TimePoint now, StreamLink& link, std::uint32_t stripe,
                                       std::uint8_t path_code) {
   ++link.delivered_symbol_count;

@@ -21,6 +21,8 @@ class StreamPlanner {
   void add_link(TimePoint now, StreamLink& link, const StandingLink& standing);
   void remove_link(TimePoint now, const StreamLink& link);
   void handle_status(TimePoint now, StreamLink& link, const StreamStatus& status);
+  /// Takes the routes of a preannouncement's status, until the peer sends one for this stream.
+  void inherit_status(TimePoint now, StreamLink& link, const StreamStatus& status);
   void handle_new_symbol(TimePoint now, StreamLink& link, std::uint32_t stripe,
                          std::uint8_t path_code);
   /// demand is empty if the node has the block, or needs no symbols for it.

@@ -10,6 +10,7 @@
 #include "stream/datagram_router.h"
 #include "stream/parameters.h"
 #include "stream/pool_sources.h"
+#include "stream/preannouncements.h"
 #include "stream/publish_queue.h"
 
 namespace blockrelay {
@@ -43,6 +44,7 @@ class StreamPropagation final : public Propagation {
   void set_producer_context(ProducerContext context) override {
     get_pool_transaction_count_ = context.get_pool_transaction_count;
     find_block_age_ = context.find_block_age;
+    preannouncements_.set_context(context);
     trees_.set_context(std::move(context));
   }
 
@@ -50,6 +52,7 @@ class StreamPropagation final : public Propagation {
     router_.add_link(link_id);
     peer_history_.add_link(link_id, network_group);
     trees_.add_link(now, link_id);
+    preannouncements_.add_link(link_id);
     for (StreamEntry& entry : streams_.get_entries()) {
       // Announcing a stalled stream would restart it on the nodes that have released it, for ever.
       if (!entry.finish_time && !entry.stream->get_demand().is_completion_expected(now)) continue;
@@ -66,11 +69,19 @@ class StreamPropagation final : public Propagation {
     }
     peer_history_.remove_link(link_id, unrecorded_states);
     trees_.remove_link(now, link_id);
+    preannouncements_.remove_link(now, link_id);
     for (StreamEntry& entry : streams_.get_entries()) entry.stream->remove_link(now, link_id);
   }
 
   void give_notice(TimePoint now, const TurnNotice& notice) override {
     trees_.give_notice(now, notice);
+  }
+
+  void preannounce_block(TimePoint now, const SignedHeader& header,
+                         const SigningKey& stream_key) override {
+    // The roots would be chosen among only some of the peers.
+    if (trees_.has_own_trees(now, header.header.producer_key) || !should_stream_segments()) return;
+    preannouncements_.start_producer(now, header, stream_key);
   }
 
   void publish_block(TimePoint now, BlockPtr block, const SigningKey& stream_key) override {
@@ -240,8 +251,10 @@ class StreamPropagation final : public Propagation {
       } else if (tag.type == DatagramType::kRefusal) {
         reader.expect_end();
         if (auto* stream = streams_.find_stream(tag.handle)) stream->remove_link(now, link_id);
-      } else {
-        run.push_back({tag, reader.get_remainder()});
+      } else if (const StreamDatagram parsed{tag, reader.get_remainder()};
+                 tag.type != DatagramType::kStatus ||
+                 !preannouncements_.handle_status(now, link_id, parsed)) {
+        run.push_back(parsed);
       }
     }
     route_run();
@@ -254,6 +267,8 @@ class StreamPropagation final : public Propagation {
       if (!router_.find_stream(link_id, tag.handle)) router_.queue_refusal(link_id, tag.handle);
     } else if (BlockStream* stream = streams_.find_stream(tag.handle)) {
       stream->handle_loss(link_id, tag);
+    } else {
+      preannouncements_.handle_loss(link_id, tag);
     }
   }
 
@@ -263,6 +278,9 @@ class StreamPropagation final : public Propagation {
     if (is_data_class(datagram_class)) {
       return streams_.poll_data(now, datagram_class, writable_links, run);
     }
+    if (datagram_class != DatagramClass::kTrailing &&
+        preannouncements_.poll_control(now, writable_links, run.front()))
+      return 1;
     const bool has_datagram = datagram_class == DatagramClass::kTrailing
                                   ? streams_.poll_trailing(now, writable_links, run.front())
                                   : streams_.poll_control(now, writable_links, run.front()) ||
@@ -275,6 +293,7 @@ class StreamPropagation final : public Propagation {
     streams_.update_order(now);
     for (StreamEntry& entry : streams_.get_entries()) entry.stream->handle_timeout(now);
     trees_.handle_timeout(now);
+    preannouncements_.handle_timeout(now);
     if (now >= publishes_.get_next_deadline()) start_due_publishes(now);
     if (now < cleanup_deadline_) return;
     record_finished_streams(now);
@@ -288,23 +307,35 @@ class StreamPropagation final : public Propagation {
 
   TimePoint get_next_deadline() const override {
     return std::min({cleanup_deadline_, trees_.get_next_deadline(), publishes_.get_next_deadline(),
-                     streams_.get_next_deadline()});
+                     streams_.get_next_deadline(), preannouncements_.get_next_deadline()});
   }
 
   const PropagationCounters& get_counters() const override { return counters_; }
 
  private:
-  StreamEntry& add_stream(TimePoint now, const Announcement& announcement,
-                          Duration announcement_latency, SymbolSink* sink, bool is_producer) {
-    std::optional<double> need_fraction;
-    if (!need_fractions_.empty()) need_fraction = std::ranges::max(need_fractions_);
-    auto stream = std::make_unique<BlockStream>(
+  std::optional<double> find_need_fraction() const {
+    if (need_fractions_.empty()) return std::nullopt;
+    return std::ranges::max(need_fractions_);
+  }
+
+  std::unique_ptr<BlockStream> create_stream(TimePoint now, const Announcement& announcement,
+                                             Duration announcement_latency, SymbolSink* sink) {
+    const bool is_producer = sink == nullptr && announcement.layout.manifest_bytes > 0;
+    return std::make_unique<BlockStream>(
         now,
         BlockStream::Options{next_handle_++, announcement, transport_, *batch_cache_, counters_,
-                             peer_history_, need_fraction, announcement_latency, is_producer},
+                             peer_history_, find_need_fraction(), announcement_latency,
+                             is_producer},
         sink);
-    series_.add_stream(stream->get_state(), need_fraction.value_or(kNominalNeedFraction),
-                       is_series_member(now, announcement, is_producer));
+  }
+
+  /// sink is null at the producer, and for a block without transactions.
+  StreamEntry& add_stream(TimePoint now, const Announcement& announcement,
+                          Duration announcement_latency, SymbolSink* sink) {
+    std::unique_ptr<BlockStream> stream =
+        create_stream(now, announcement, announcement_latency, sink);
+    series_.add_stream(stream->get_state(), find_need_fraction().value_or(kNominalNeedFraction),
+                       is_series_member(now, announcement, stream->get_state().is_producer));
     const Header& header = announcement.signed_header.header;
     router_.visit_links([&](LinkId link_id) {
       if (!can_carry_stream(link_id, *stream)) return;
@@ -313,6 +344,7 @@ class StreamPropagation final : public Propagation {
                            ? trees_.get_link(header.producer_key, link_id)
                            : trees_.get_link_without_trees(link_id));
     });
+    preannouncements_.transfer_routes(now, *stream);
     if (!is_background_stream(header)) trees_.postpone_round(now);
     schedule_cleanup(now);
     return streams_.add_stream(std::move(stream));
@@ -376,7 +408,7 @@ class StreamPropagation final : public Propagation {
     announcement.uses_standing_trees = should_use_trees(now, announcement) &&
                                        !is_series_member(now, announcement, /*is_producer=*/true);
     sign_announcement(announcement, stream_key);
-    StreamEntry& entry = add_stream(now, announcement, 0ms, nullptr, encoder != nullptr);
+    StreamEntry& entry = add_stream(now, announcement, 0ms, /*sink=*/nullptr);
     if (encoder) entry.stream->start_encoding(job_runner_, encoder, stream_key);
     entry.finish_time = now;
     trees_.handle_own_stream(now, header.header.producer_key, header.header.height);
@@ -398,9 +430,13 @@ class StreamPropagation final : public Propagation {
 
   void handle_announcement(TimePoint now, LinkId link_id, ByteSpan datagram) {
     WireReader reader(datagram);
-    const StreamHandle handle = read_datagram_prefix(reader).handle;
-    if (router_.find_stream(link_id, handle) != nullptr) return;
+    const DatagramTag tag = read_datagram_prefix(reader);
+    if (router_.find_stream(link_id, tag.handle) != nullptr) return;
     const Announcement announcement = read_announcement(reader);
+    if (announcement.code == AnnouncedCode::kPreannouncement) {
+      reader.expect_end();
+      return preannouncements_.handle_announcement(now, link_id, tag, announcement);
+    }
     std::optional<BlockAge> age;
     if (const LinkStatistics link = transport_.get_link_statistics(link_id);
         link.wire_version >= kMinAgeWireVersion && !reader.is_empty()) {
@@ -412,7 +448,7 @@ class StreamPropagation final : public Propagation {
       return push_action(
           AdmitHeader{link_id, header, Bytes(datagram.begin(), datagram.end()), age});
     }
-    bind_announced_handle(now, link_id, handle, announcement);
+    bind_announced_handle(now, link_id, tag.handle, announcement);
   }
 
   /// Refuses the handle unless the node takes part in the announced stream.
@@ -440,8 +476,7 @@ class StreamPropagation final : public Propagation {
     const bool is_empty = header.header.transaction_count == 0;
     if (!is_empty && index.is_retained && result.prefers_fetch) return;
     if (!index.is_retained && !is_background_stream(header.header)) transport_.start_block();
-    add_stream(now, announcement, index.latency, is_empty ? nullptr : result.sink,
-               /*is_producer=*/false);
+    add_stream(now, announcement, index.latency, is_empty ? nullptr : result.sink);
     discard_old_streams(now);
   }
 
@@ -485,6 +520,8 @@ class StreamPropagation final : public Propagation {
   StreamTable streams_;
   PublishQueue publishes_{streams_};
   BlockSeries series_{streams_};
+  Preannouncements preannouncements_{transport_, trees_, streams_,
+                                     std::bind_front(&StreamPropagation::create_stream, this)};
   StreamHandle next_handle_ = 0;
   DatagramRouter router_{counters_};
   decltype(ProducerContext::find_block_age) find_block_age_;

@@ -220,6 +220,8 @@ struct StreamState {
   std::optional<SegmentSchedule> segment;
   /// The sum of the link latencies on the announcement's path to this node.
   Duration announcement_latency{};
+  /// By how much the offers started before this stream, with its preannouncement.
+  Duration offer_lead{};
   SymbolStore symbols;
   /// Empty until it has arrived.
   SharedBytes sample;

@@ -119,7 +119,11 @@ struct SimulatedNode::Upload {
 
 void SimulatedNode::publish_block(PublishRequest request, Responder<PublishReply> responder) {
   if (!request.uses_handles) {
-    return process_.post_request([=, this](TimePoint) { start_upload(request, responder); });
+    return process_.post_request([=, this](TimePoint now) {
+      if (request.draft_id.empty())
+        process_.get_engine().preannounce_block(now, request.parent_id, request.block->list.size());
+      start_upload(request, responder);
+    });
   }
   const Job upload{.kind = JobKind::kHashBlock,
                    .byte_count = count_handle_request_bytes(request),

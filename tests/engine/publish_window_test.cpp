@@ -86,6 +86,28 @@ TEST(TurnNotice, AnEmptyDraftGivesOneThatPeersCanVerify) {
   EXPECT_FALSE(verify_notice(notice));
 }
 
+TEST(Preannouncement, NeedsALargeWholeListAtTheTipAndSignsNoHeaderOfTheChain) {
+  TestNetwork network;
+  TestNode& node = network.start_new_node();
+  const BlockPtr parent = network.make_chain(1)[0];
+  network.publish_block(node, parent);
+  network.advance_time(1s);
+  const auto preannounce_block = [&](const BlockId& parent_id, std::size_t list_bytes) {
+    node.engine->preannounce_block(network.get_time(), parent_id, list_bytes);
+  };
+  preannounce_block(parent->header.parent_id, 32'000'000);
+  preannounce_block(parent->block_id, 1'000'000);
+  preannounce_block(parent->block_id, kMaxWholeListBytes + 1);
+  EXPECT_TRUE(node.preannounced_headers.empty());
+  preannounce_block(parent->block_id, 32'000'000);
+  ASSERT_EQ(node.preannounced_headers.size(), 1U);
+  const SignedHeader& header = node.preannounced_headers[0];
+  EXPECT_TRUE(verify_header_signature(header));
+  EXPECT_NE(header.header.chain_id, parent->header.chain_id);
+  EXPECT_EQ(header.header.height, 2U);
+  EXPECT_EQ(header.header.get_list_bytes(), 32'000'000U);
+}
+
 struct BackpressureTest : testing::Test, TestNetwork {
   /// The peer's disk holds up its deliveries, so the last block of chain waits.
   BackpressureTest() {

@@ -18,6 +18,9 @@ class RecordingPropagation final : public Propagation {
   void give_notice(TimePoint, const TurnNotice& notice) override {
     node_.notices.push_back(notice);
   }
+  void preannounce_block(TimePoint, const SignedHeader& header, const SigningKey&) override {
+    node_.preannounced_headers.push_back(header);
+  }
   void set_producer_context(ProducerContext context) override {
     node_.producer_context = std::move(context);
   }

@@ -50,6 +50,7 @@ struct TestNode final : EngineObserver {
   ProducerContext producer_context;
   std::vector<BlockId> streamed_ids;
   std::vector<TurnNotice> notices;
+  std::vector<SignedHeader> preannounced_headers;
   std::vector<Admission> deferred_admissions;
   std::vector<BlockEvent> reported_events;
   std::vector<BlockSummary> summaries;

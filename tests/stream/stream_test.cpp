@@ -423,7 +423,7 @@ TEST_F(Stream, RejectsSignedParametersOutsideTheirLimits) {
                                Announcement{*block, {.manifest_bytes = 1 << 30}},
                                Announcement{.signed_header = *block,
                                .layout = {.manifest_bytes = 100},
-                               .code = AnnouncedCode{2}}}) {
+                               .code = AnnouncedCode{3}}}) {
     sign_announcement(invalid, make_test_key());
     Bytes bytes;
     WireWriter writer(bytes);
