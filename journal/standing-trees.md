@@ -93,3 +93,12 @@ near ones lack the uplink. No parameter that we tried shortened them by more tha
 
 At scale 16 the byte ratio of 1,000 processes rose from 1.44 to 1.64. The sample and the tree updates do not
 shrink with the scale, which presumably explains it.
+
+## More producers than trees
+
+In `field.toml`, the exchange never stopped: each node ran 12 rounds per second, and sent about 100 kB per block. Each block built trees for a producer that had just had its turn, and its debts
+rerouted the other 15, of which the next block used one with a probability of 3%. Now a producer displaces another only with a notice or a second block within 32 heights, and only such trees are rerouted.
+
+On 100 modelled nodes, over 16 blocks of fresh seeds, `wire_bytes_ratio` fell from 1.53 to 1.50, and t95 was unchanged (888 and 885 ms). The cost is that one of many producers gets trees a block later.
+
+A notice of 1.8 s gained nothing, before or after, if blocks were only 2.5 s apart (880 and 885 ms). The likely cause is that each stream stops the rounds for a second.
