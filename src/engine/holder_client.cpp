@@ -59,7 +59,8 @@ void HolderClient::handle_headers(TimePoint now, LinkId link_id, const HeadersMe
     if (std::ranges::count(message.absent_ids, block.block_id) == 0) {
       if (has_entry) entry->second.stage = Stage::kUnanswered;
       chain_.tracker.remove_holder(block.block_id, link_id);
-    } else if (has_entry && entry->second.page_index >= peer.request_page_count) {
+    } else if (has_entry && entry->second.page_index >= peer.request_page_count &&
+               entry->second.page_index < peer.page_count) {
       // The peer listed the block after the request, so the answer may be obsolete.
       peer.queued_requests.insert({entry->second.height, block.block_id});
     } else {

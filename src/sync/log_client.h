@@ -64,7 +64,8 @@ class LogClient : public ActionQueue<HeaderOffer, FinishedLookup, AbsentBlock> {
   struct Entry {
     /// As the peer has claimed.
     std::uint64_t height = 0;
-    /// The index of the latest message that contained the entry, and the cursor before it.
+    /// The index of the latest message that contained the entry, and the cursor before it. An entry
+    /// that is not from the log has those of the next message.
     std::uint64_t page_index = 0;
     LogCursor page_cursor;
     Stage stage = Stage::kLookup;

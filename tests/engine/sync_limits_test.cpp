@@ -137,6 +137,22 @@ TEST_F(SyncLimitsTest, FalseAbsenceRemovesOnlyItsSenderFromTheHolders) {
   EXPECT_TRUE(run_until_delivered(node, block, 1s));
 }
 
+TEST_F(SyncLimitsTest, AbsenceRemovesAHolderThatOnlyAQueryHasFound) {
+  stop_node(correct_peer);
+  bool is_held = true;
+  faulty_peer.script = [&](LinkId link_id, const SyncMessage& message) {
+    if (const auto* request = std::get_if<GetHeadersMessage>(&message)) {
+      faulty_peer.send_sync_message(link_id, std::exchange(is_held, false)
+                                                 ? HeadersMessage{{*chain[0]}}
+                                                 : HeadersMessage{{}, request->block_ids});
+    }
+  };
+  node.store.damaged_ids = {chain[0]->block_id};
+  node.engine->report_damaged_block(get_time(), get_block_reference(*chain[0]));
+  ASSERT_TRUE(run_until([&] { return get_status(node).missing_block_count == 1; }));
+  EXPECT_TRUE(run_until([&] { return get_status(node).missing_block_count == 0; }, 15s));
+}
+
 TEST_F(SyncLimitsTest, LostBlocksOfTheOnlyHolderHideNoIntactBlock) {
   stop_node(node);
   const auto lost_blocks = make_chain(HolderClient::kRetainedEntryCount + 8, {.key_index = 1}, 1);
