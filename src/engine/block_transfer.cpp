@@ -78,7 +78,7 @@ void BlockTransfer::run_update(TimePoint now) {
   tracker_.update_verified_blocks(now, has_disk_failure,
                                   std::bind_front(&BlockCache::find_block, &cache),
                                   std::bind_front(&BlockTransfer::has_stream, this));
-  id_cache_.remove_blocks(peers_.holder_client.get_min_tip_height());
+  id_cache_.remove_blocks(now, peers_.holder_client.get_min_tip_height());
   fetcher.set_tip_height(index_.get_tip().height);
   tracker_.start_downloads(now, peers_.target_finder.list_gaps());
   run_actions(now);
@@ -373,7 +373,7 @@ void BlockTransfer::execute_action(TimePoint now, const FinishedSave& action) {
       action.block->block_id, action.outcome != FinishedSave::Outcome::kDiscarded);
   if (action.outcome == FinishedSave::Outcome::kHeld) {
     propagation->handle_saved_block(now, action.block);
-    id_cache_.add_block(*action.block);
+    id_cache_.add_block(now, *action.block);
     if (action.state == BlockState::kHeld) evict_block_transactions(action.block);
     // A faulty producer's blocks can then widen the short IDs by only three bits.
     recent_transaction_count_ =
