@@ -132,14 +132,16 @@ void Batch::authenticate_symbols(const Hash& stream_id, std::span<Candidate> can
   }
 }
 
+void BatchCache::remove_expired_entries() {
+  std::erase_if(batches_, [](const auto& entry) { return entry.second.expired(); });
+  cleanup_size_ = 2 * batches_.size();
+}
+
 std::shared_ptr<Batch> BatchCache::verify_descriptor(const PublicKey& stream_key,
                                                      const Hash& stream_id, std::uint32_t round,
                                                      std::uint32_t stripe,
                                                      const Descriptor& descriptor) {
-  if (batches_.size() > cleanup_size_) {
-    std::erase_if(batches_, [](const auto& entry) { return entry.second.expired(); });
-    cleanup_size_ = 2 * batches_.size();
-  }
+  if (batches_.size() > cleanup_size_) remove_expired_entries();
   std::weak_ptr<Batch>& cached_batch = batches_[{round * kMaxStripeCount + stripe, stream_id}];
   std::shared_ptr<Batch> batch = cached_batch.lock();
   if (batch && batch->get_descriptor() == descriptor) return batch;

@@ -74,6 +74,8 @@ class BatchCache {
   /// batch holds all of its symbols. Returns an equal one that is in use, or else batch.
   std::shared_ptr<Batch> share_full_batch(const Hash& stream_id, std::uint32_t round,
                                           std::uint32_t stripe, std::shared_ptr<Batch> batch);
+  /// Otherwise that happens whenever the entries have doubled.
+  void remove_expired_entries();
 
  private:
   struct VerifiedRound {

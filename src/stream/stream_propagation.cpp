@@ -506,6 +506,7 @@ class StreamPropagation final : public Propagation {
   void discard_stream(const StreamEntry& entry) {
     router_.remove_stream(*entry.stream);
     streams_.remove_entry(entry);
+    if (streams_.get_entries().empty()) batch_cache_->remove_expired_entries();
   }
 
   const std::shared_ptr<BatchCache> batch_cache_;
