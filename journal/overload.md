@@ -111,6 +111,7 @@ Simulated with modelled nodes unless stated. Each row has one run.
 | --- | --- | --- |
 | A paused node first acknowledged the packets in its socket, which ended the outage. The later ones then counted as congestion, over a round trip of 3 s, so each peer sent 30 kB/s for 5 s. | No loss from before an outage's end counts | `fault-at-peak.toml` with a pause: 7.7 to 1.8 s |
 | A holder read and hashed an older block for its short IDs, and read it again for the misses | It keeps the IDs of the blocks above its lowest peer's tip | Seven blocks from two holders: 2.3 to 1.6 s |
+| The ledger refilled the pool while blocks waited, and each requested a window of transactions before its first sample returned | The six lowest blocks take a sample when the tip rises | Processes at scale 2, with a ledger that resends five blocks per second after a kill: no recovery in 12 s of load, 3 of 3 runs; now 4.9, 6.5 and 5.6 s |
 | Seed 12006: the byte limit, and not the count, dropped a cut-off producer's lowest streams | Streams that no peer has completed have the publish window's size | 41 violations to none; 21 to 2 MB fetched |
 | Seed 13024: a node 44 blocks behind on a 2.8 Mbit/s downlink received 180 kB per streamed block, where a fetch takes 105, and also fetched those blocks | Three rules, below | 37 violations to none, with 2.6 s to spare |
 
@@ -132,3 +133,21 @@ What failed:
 - Counting any data from a peer as the fetch's progress, and moving no request, cut the duplicates by a quarter. It did nothing for the [slow sole holder](bug-slow-sole-holder.md): 92 and 101 s against 92.
 
 Short IDs could also be cached themselves, in a fifth of the memory. That costs a pass over each block, while the IDs only outlive it.
+
+### The table again
+
+Processes shared three cores with their ledger and the emulator, which were 69 to 98% busy. Simulations are modelled, with one seed.
+
+| Case | Result | Limit | Target |
+| --- | --- | --- | --- |
+| Processes, 4 nodes at scale 2: burst of 12 at 70%, worst block from its publish call | 5.3 s, plus at most 1.1 s of a late call | 5 s | 7.5 s |
+| Processes, 3 nodes at 89 MB/s: pause, until the lag is under 3 s | 2.1, 2.0, 1.4 s; before this round 1.8, 1.4, 3.2 s | 0.8 s | 5 s |
+| The same with a kill, before the early sample | **9.7**, 3.6, 4.4 s; before this round 3.6, 3.4, 4.0 s | 0.8 s | 5 s |
+| Processes, 3 nodes at 50 Mbit/s: twice the load for 310 s | 74 MB/s; at most 1.3 GB per node; blocks took 0.6 s again 3.7 s after the backlog's last call | 77 MB/s | |
+| Simulated burst of 100 on 48 nodes | 23.1 s | 16 s | 24 s |
+| Simulated kill and wipe at 89 MB/s, with no pool for the missed blocks, before this round | **12.4** and **20.6 s** | 9.8 s | 5 and 20 s |
+| 256 MB on 12 simulated nodes: burst of 5 at 70%, worst block | 8.1 s | 5.9 s | 1.5 times |
+| The same, one every 2.8 s: 3 s pause | 1.9 s | | |
+| The same: kill and wipe, with no pool for the missed blocks | **16** and **33 s** | 8.9 and 17 s on idle links | 1.5 times |
+
+The run with 9.7 s had a ledger that was up to 2.8 s late, which led to the early sample. The ledger of the long run kept its pool within 12 blocks.
