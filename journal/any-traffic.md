@@ -92,12 +92,50 @@ We had guessed that limits throttle the needy nodes, because they receive at hal
 Trees that do not depend on the producer were not built. Such a tree's path passes its centre, which doubles the 150 ms of a shortest path, whereas offers add only 80 ms to
 the mean stripe. Trees for all of 500 producers would need 30 times the idle traffic of 16.
 
+## A second match, and standing queues
+
+Figures are geometric means of t95 / limit, over conditions of the search with seeds below 100. [pool-fetch.md](pool-fetch.md) covers empty pools.
+
+**Competitors.** The worst ones had been matched before the first block was complete: its header had come later, or the bound on the wait had passed. Such a node
+needed the common transactions again, and the fetch found that out only after three or more round trips. It now matches once more when the first competitor is complete.
+
+| Conditions | Before | With the second match, and one competitor at a time from the pools |
+| --- | --- | --- |
+| Seeds 76, 84 and 27, with wide ranges of misses: mean; worst block | 2.15, 1.67, 1.72; 3.9, 2.8, 2.1 | 1.86, 1.25, 1.45; 2.2, 1.8, 1.8 |
+| Six with few or even misses | | Within 3% |
+
+"Before" also lacks the fetch from pools, which alone gave 2.54 and 1.57 for the first two.
+
+The postponed match stays. Without it, eight conditions took 1.746 instead of 1.741, with 4% more bytes. It does not slow starved processes either: 24 of them on four cores, with
+five competitors, had a mean t95 of 564, 514 and 558 ms with it, and 558, 526 and 577 ms without.
+
+**Standing queues.** We had blamed the stripes that pass a node with a TCP flow. The last nodes were those nodes themselves: symbols reach them at once, but their subscriptions wait in their own queue.
+A relay now pushes every stripe to such a peer until it answers, on idle uplink.
+
+| Case | Neither | Pushes | Pushes, and roots avoid queues |
+| --- | --- | --- | --- |
+| Nine conditions with TCP flows; wire ratio | 1.90; 2.19 | 1.83; 2.49 | 1.81; 2.47 |
+| Field, 120 nodes, two seeds of ten blocks: mean t95 | 903, 867 | 868, 860 | |
+| Field, 1,000 nodes, four blocks, fresh seed; wire ratio | 1,030; 1.55 | | 1,022; 1.59 |
+| A third withhold, 300 nodes with TCP flows, fresh seed | 1,131 | | 1,097 |
+
+The last three rows also pushed after another stream had had the links. That raised the worst block on slow symmetric lines from 2.5 to 2.9, and was removed.
+
+| Without gain | t95 / limit, against 1.74 |
+| --- | --- |
+| A later competitor assumes 3% or 50% of the usual need | 1.79, 1.79 |
+| It requests little manifest redundancy | 1.74 |
+| It is not pushed; its producer adds no roots | 1.82; 1.74 |
+| It has a quarter of the offer budget (other conditions, against 1.74) | 1.77 |
+
+**The limit** follows its definition, but small blocks and late competitors cannot reach it. It lets every byte take the shortest path, although the producer's uplink sends each byte to only one root.
+It charges nothing for an answer, the disk or a busy core, and lets pools supply a miss without a round trip. It also divides the common misses among all competitors, even if the first is complete before the second starts.
+
 ## What stands in the way
 
 - **The field** cannot gain more than the 7% of a notice from better parents. A slow producer has to send the smallest need of any node before a holder exists, whereas
   the limit lets pools supply everything but the common misses.
-- **An empty pool starts late.** In one condition its peers had the header after 139 ms, the match after 336 and the block after 589. Its fetch then ran near its downlink's rate,
-  and ended after 1,075 ms, against a limit of 430 that assumes a start with the header. Requests that wait at the peers would save one round trip, and serving matched but unverified
-  transactions 250 ms more; neither was built. Coded symbols would start no sooner, and need a full decoding.
+- **An empty pool started late.** In one condition its peers had the header after 139 ms, the match after 336 and the block after 589. Its fetch then ran near its downlink's rate,
+  and ended after 1,075 ms, against a limit of 430 that assumes a start with the header. It now [starts at their match](pool-fetch.md).
 - **A TCP flow's standing queue** delays every stripe that passes its node, by up to ten times the round trips of a regional network. The limit's shortest paths avoid such nodes.
 - **The manifest** is shorter only for [sorted blocks](sorted-blocks.md).

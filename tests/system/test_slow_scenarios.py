@@ -22,7 +22,10 @@ def simulate_scenario(name, output_directory):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the links carry too many bytes")
 @pytest.mark.parametrize("name", ["empty-pools-symmetric-links", "unknown-transactions"])
 def test_t95_is_within_three_seconds(tmp_path, name):
-    assert simulate_scenario(name, tmp_path)["summary"]["worst_t95_ms"] <= 3000
+    [block] = simulate_scenario(name, tmp_path)["blocks"]
+    if block["t95_ms"] > 1.3 * block["limit_ms"]:
+        pytest.fail(f"t95_ms={block['t95_ms']} exceeds 1.3 times limit_ms={block['limit_ms']}")
+    assert block["t95_ms"] <= 3000
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="nodes share only whole chunks")
