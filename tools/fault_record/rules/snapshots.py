@@ -15,18 +15,27 @@ def find_missing_blocks(
         generation = max(generation for other, generation in model.states if other == name)
         state = model.list_states(dict(node=name, generation=generation), time, time)[-1]
         peer_ids = {block_id for peer in model.peers[name] for block_id in held_ids[peer]}
+        former_ids = {
+            block_id
+            for block_id in model.blocks
+            if any(
+                end < time for _, end in model.held_intervals.get((name, generation, block_id), [])
+            )
+        }
+        # The node keeps the header of a pruned block, and needs none up to its checkpoint.
+        checkpoint_id = state["checkpoint_id"] or model.chain.root_id
+        known_ids = own_ids | former_ids | model.chain.get_ancestors(checkpoint_id)
         for block_id in peer_ids - own_ids:
             height = model.chain.get_height(block_id)
-            intervals = model.held_intervals.get((name, generation, block_id), [])
             is_restorable = (
-                any(end < time for _, end in intervals)
+                block_id in former_ids
                 and not model.may_be_deleted(block_id, state)
                 and height > model.chain.get_height(state["checkpoint_id"])
             )
             # The header of a refused producer stays out of the tree, so no descendant connects.
             is_connected = all(
-                ancestor_id in own_ids or model.is_admitted(ancestor_id, state)
-                for ancestor_id in model.chain.get_ancestors(block_id) - {model.chain.root_id}
+                model.is_admitted(ancestor_id, state)
+                for ancestor_id in model.chain.get_ancestors(block_id) - known_ids
             )
             if is_restorable or (is_connected and model.must_accept(block_id, state)):
                 missing_blocks.append((name, height, block_id))
