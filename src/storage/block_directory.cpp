@@ -27,8 +27,12 @@ std::pair<std::string_view, std::string_view> split_block_file_name(std::string_
 
 }  // namespace
 
-BlockDirectory::BlockDirectory(FileSystem& file_system, std::string path, WriteMeter& write_meter)
-    : file_system_(file_system), path_(std::move(path)), write_meter_(write_meter) {
+BlockDirectory::BlockDirectory(FileSystem& file_system, std::string path, WriteMeter& write_meter,
+                               BlockPredicate has_record)
+    : file_system_(file_system),
+      path_(std::move(path)),
+      write_meter_(write_meter),
+      has_record_(std::move(has_record)) {
   // Start-up acts on the names that it finds, so they must be durable.
   file_system_.sync_directory(path_);
 }
@@ -131,11 +135,37 @@ void BlockDirectory::sync_temporary_file(const std::string& path, File& file) {
   }
 }
 
+void BlockDirectory::schedule_rename(const BlockId& block_id, const std::string& old_path,
+                                     std::string new_path, bool is_deferred) {
+  const std::lock_guard lock(rename_mutex_);
+  if ((is_deferred && !pending_renames_.contains(block_id)) || has_record_(block_id)) {
+    file_system_.rename_file(old_path, new_path);
+    // Until now, this may have been the only copy.
+    try_storage_operation([&] { remove_uncommitted_file(block_id); });
+  } else {
+    remove_uncommitted_file(block_id);
+    pending_renames_[block_id] = {old_path, std::move(new_path)};
+  }
+}
+
+void BlockDirectory::rename_committed_file(const BlockId& block_id) {
+  const std::lock_guard lock(rename_mutex_);
+  const auto entry = pending_renames_.find(block_id);
+  if (entry == pending_renames_.end()) return;
+  file_system_.rename_file(entry->second.first, entry->second.second);
+  pending_renames_.erase(entry);
+}
+
+void BlockDirectory::remove_uncommitted_file(const BlockId& block_id) {
+  if (const auto entry = pending_renames_.extract(block_id))
+    file_system_.remove_file(entry.mapped().first);
+}
+
 void BlockDirectory::adopt_reference_file(const std::string& path, const BlockPtr& block,
                                           const PoolLogLease& lease) {
   DeferredBlock entry{block->block_id, wrap_block_in_memory(block), lease};
   const std::lock_guard lock(reference_mutex_);
-  file_system_.rename_file(path, get_reference_path(block->block_id));
+  schedule_rename(block->block_id, path, get_reference_path(block->block_id));
   replace_deferred_block(block->block_id, std::move(entry));
   release_temporary_file(path);
 }
@@ -143,7 +173,7 @@ void BlockDirectory::adopt_reference_file(const std::string& path, const BlockPt
 void BlockDirectory::adopt_deferred_file(const std::string& path, const BlockId& block_id) {
   const std::lock_guard lock(reference_mutex_);
   if (!find_deferred_block(block_id)) return;
-  file_system_.rename_file(path, get_block_path(block_id));
+  schedule_rename(block_id, path, get_block_path(block_id), /*is_deferred=*/true);
   release_temporary_file(path);
   close_block(block_id);
   file_system_.remove_file(get_reference_path(block_id));
@@ -182,7 +212,7 @@ std::uint64_t BlockDirectory::read_available_bytes() {
   return available_bytes;
 }
 
-void BlockDirectory::recover_files(const PoolLogFiles& log_files) {
+void BlockDirectory::recover_files(const PoolLogFiles& log_files, const BlockPredicate& is_kept) {
   std::vector<std::string> paths;
   file_system_.visit_directory(path_, [&](std::string_view name) {
     const auto [stem, suffix] = split_block_file_name(name);
@@ -196,16 +226,17 @@ void BlockDirectory::recover_files(const PoolLogFiles& log_files) {
     return std::pair(path.ends_with(kTemporarySuffix), std::string_view(path));
   });
   try {
-    for (const std::string& path : paths) load_reference_file(path, log_files);
+    for (const std::string& path : paths) load_reference_file(path, log_files, is_kept);
   } catch (const std::bad_alloc&) {
     throw UnreadableDataError("the memory limit is too low to load blocks/*.references");
   }
   for (const std::string& path : paths) {
-    if (path.ends_with(kTemporarySuffix)) resolve_temporary_file(path);
+    if (path.ends_with(kTemporarySuffix)) resolve_temporary_file(path, is_kept);
   }
 }
 
-void BlockDirectory::load_reference_file(const std::string& path, const PoolLogFiles& log_files) {
+void BlockDirectory::load_reference_file(const std::string& path, const PoolLogFiles& log_files,
+                                         const BlockPredicate& is_kept) {
   const std::unique_ptr<File> file = file_system_.open_file(path, OpenMode::kRead);
   if (!file) return;
   const auto [block_id, block] = resolve_reference_file(*file, log_files);
@@ -214,6 +245,8 @@ void BlockDirectory::load_reference_file(const std::string& path, const PoolLogF
     if (path.ends_with(kReferenceSuffix)) file_system_.remove_file(path);
     return;
   }
+  if (path.ends_with(kTemporarySuffix) && !is_kept(*block_id))
+    return file_system_.remove_file(path);
   file->sync_data();
   if (path != get_reference_path(*block_id)) {
     file_system_.rename_file(path, get_reference_path(*block_id));
@@ -247,7 +280,7 @@ void BlockDirectory::complete_file(const std::string& temporary_path, const Bloc
     const std::unique_ptr<File> file = open_temporary_file(temporary_path);
     write_contents(*file);
     file->sync_data();
-    file_system_.rename_file(temporary_path, get_block_path(block_id));
+    schedule_rename(block_id, temporary_path, get_block_path(block_id));
   } catch (...) {
     // A retry must not reuse the file: after a failed sync, the next one may falsely succeed.
     file_system_.remove_file(temporary_path);
@@ -272,8 +305,14 @@ std::shared_ptr<const BlockContents> BlockDirectory::open_block(const BlockId& b
   // A save takes the mutex too, and must not wait for this read.
   const std::uint64_t initial_close_count = close_count_;
   lock.unlock();
-  const std::string path = get_block_path(block_id);
-  auto reader = std::make_shared<const BlockFileReader>(open_existing_file(path), path);
+  std::string path = get_block_path(block_id);
+  std::unique_ptr<File> file;
+  if (const std::lock_guard rename_lock(rename_mutex_); pending_renames_.contains(block_id)) {
+    path = pending_renames_.at(block_id).first;
+    file = open_existing_file(path);
+  }
+  auto reader = std::make_shared<const BlockFileReader>(
+      file ? std::move(file) : open_existing_file(path), path);
   if (reader->get_signed_header().block_id != block_id) {
     throw DamagedBlockError(fmt::format("block file {} contains block {}", quote_text(path),
                                         to_hex(reader->get_signed_header().block_id)));
@@ -287,6 +326,8 @@ std::shared_ptr<const BlockContents> BlockDirectory::open_block(const BlockId& b
 
 void BlockDirectory::remove_block(const BlockId& block_id) {
   if (find_deferred_block(block_id) || is_unresolved(block_id)) remove_reference_file(block_id);
+  if (const std::lock_guard lock(rename_mutex_); pending_renames_.contains(block_id))
+    remove_uncommitted_file(block_id);
   file_system_.remove_file(get_block_path(block_id));
   close_block(block_id);
 }
@@ -310,10 +351,12 @@ bool BlockDirectory::has_block_file(const BlockId& block_id) {
   }
 }
 
-void BlockDirectory::resolve_temporary_file(const std::string& path) {
+void BlockDirectory::resolve_temporary_file(const std::string& path,
+                                            const BlockPredicate& is_kept) {
   try {
     const BlockFileReader reader(open_existing_file(path), path);
     const BlockId& block_id = reader.get_signed_header().block_id;
+    if (!is_kept(block_id)) return file_system_.remove_file(path);
     reader.verify_checksums();
     open_existing_file(path)->sync_data();
     file_system_.rename_file(path, get_block_path(block_id));

@@ -33,13 +33,17 @@ UpdateKind get_record_kind(std::string_view name) {
 DiskBlockStore::DiskBlockStore(const DiskStoreOptions& options, FileSystem& file_system)
     : IndexReader(std::make_unique<IndexWriter>(options, file_system), file_system),
       log_files_(file_system, options.data_directory, write_meter_, options.initial_log_sequence),
-      directory_(file_system, options.data_directory + "/blocks", write_meter_) {
+      directory_(file_system, options.data_directory + "/blocks", write_meter_,
+                 std::bind_front(&IndexReader::has_contents, this)) {
   IndexWriter& writer = get_writer();
   writer.check_chain_id(options.chain_id);
   try {
     writer.run_with_reserve([&] {
-      directory_.recover_files(log_files_);
-      if (writer.read_record(kAdoptionRecord).empty()) return;
+      const bool adopts_files = !writer.read_record(kAdoptionRecord).empty();
+      directory_.recover_files(log_files_, [&](const BlockId& block_id) {
+        return adopts_files || has_contents(block_id);
+      });
+      if (!adopts_files) return;
       adopt_block_files(directory_, *this, options.chain_id);
       remove_format_4_files(file_system, options.data_directory);
       writer.write_record(UpdateKind::kReclaim, kAdoptionRecord, {});
@@ -148,6 +152,11 @@ void DiskBlockStore::append_events(std::span<const BlockEvent> events,
     unused_ids = updater.append_events(events, headers);
   });
   for (const BlockId& block_id : unused_ids) unused_files_.remove_block(block_id);
+  for (const BlockEvent& event : events) {
+    // After a failure, the next start renames the file.
+    if (event.type == BlockState::kHeld)
+      try_storage_operation([&] { directory_.rename_committed_file(event.block_id); });
+  }
   // collect_garbage reports the error.
   try_storage_operation([&] { unused_files_.retry_removals(); });
 }

@@ -77,6 +77,11 @@ class CommitLogTest : public testing::Test {
     file->write_bytes(offset, byte);
   }
 
+  void copy_block_file(const BlockPtr& block) {
+    const std::string path = "/data/blocks/" + to_hex(block->block_id) + ".block";
+    write_block_file(*disk->open_file(path, OpenMode::kReadWrite), *block);
+  }
+
   bool has_file(const BlockPtr& block) {
     return !disk->resolve_path("/data/blocks/" + to_hex(block->block_id) + ".block").empty();
   }
@@ -222,7 +227,7 @@ TEST_F(CommitLogTest, OlderLogDeletesNoBlockOfALaterUndo) {
 
 TEST_F(CommitLogTest, OnlyANewPruneRemovesUnrecordedFiles) {
   write_history();
-  for (const std::size_t index : {0, 2, 4, 5}) store->write_block(chain[index]);
+  for (const std::size_t index : {0, 2, 4, 5}) copy_block_file(chain[index]);
   open_store();
   EXPECT_FALSE(store->collect_garbage());
   EXPECT_EQ(store->count_unrecorded_files(), 4U);
@@ -234,20 +239,38 @@ TEST_F(CommitLogTest, StartCompletesAnInterruptedRemoval) {
   write_history();
   store->set_prune_height(3);
   ASSERT_TRUE(store->collect_garbage());
-  store->write_block(chain[1]);  // A power loss has reverted the removal.
+  copy_block_file(chain[1]);  // A power loss has reverted the removal.
   open_store();
   EXPECT_FALSE(has_file(chain[1]));
 }
 
 TEST_F(CommitLogTest, RecoveryHoldsNoDescendantOfARejectedBlock) {
   write_history();
-  for (const BlockPtr& block : chain) store->write_block(block);
+  for (const BlockPtr& block : chain) copy_block_file(block);
   const std::size_t event_count = read_all_events(*store).size();
   store.reset();
   recover_store("/data", *disk);
   open_store();
   EXPECT_EQ(read_all_events(*store).size(), event_count);
   EXPECT_EQ(store->find_entry(chain[5]->block_id).value().availability, Availability::kRejected);
+}
+
+TEST_F(CommitLogTest, InterruptedSaveLeavesAFileOnlyIfItsBlockIsHeld) {
+  bool has_crashed = true;
+  for (std::uint64_t index = 0; has_crashed; ++index) {
+    SCOPED_TRACE(index);
+    store.reset();
+    disk.emplace(index);
+    open_store();
+    disk->schedule_crash(index / 3);
+    try_storage_operation([&] { save_block(*store, chain[0]); });
+    has_crashed = disk->has_crashed();
+    index % 3 == 0 ? disk->crash_process() : disk->lose_power();
+    store.reset();
+    disk->restart();
+    open_store();
+    ASSERT_EQ(has_file(chain[0]), store->get_totals().held_count == 1);
+  }
 }
 
 TEST_F(CommitLogTest, SecondLogIsRefused) {

@@ -130,6 +130,37 @@ TEST_F(PoolLogTest, BlockReturnsWithItsLogUntilItIsReplacedOrPruned) {
   EXPECT_TRUE(list_paths(".references").empty());
 }
 
+TEST_F(PoolLogTest, OlderCommitLogLosesNoDeferredBlock) {
+  fill_pool(*block);
+  log_pool();
+  hold_by_references(block);
+  // Erases the commit of the block, which follows those of the snapshot and the owner.
+  const std::string log_path = list_paths(".commits").at(0);
+  store.reset();
+  disk.open_file(log_path, OpenMode::kReadWrite)->set_size(3 * get_frame_bytes(0));
+  IndexFiles::remove_files(disk, "/data/index.sqlite");
+  open_store();
+  ASSERT_EQ(store->count_unrecorded_files(), 1U);
+  store->write_deferred_blocks();
+  restart(/*loses_power=*/false);
+  EXPECT_EQ(list_paths(".block").size(), 1U);
+}
+
+TEST_F(PoolLogTest, InterruptedSaveByReferencesLeavesNoFile) {
+  for (const bool writes_block_file : {false, true}) {
+    fill_pool(*block);
+    log_pool();
+    {
+      const auto write = get_log().begin_reference_write();
+      write->find_references({block, &block->body}, 0);
+      write->finish_file(block);
+    }
+    if (writes_block_file) store->write_deferred_blocks();
+    restart(/*loses_power=*/false);
+    EXPECT_TRUE(list_paths(".block").empty() && list_paths(".references").empty());
+  }
+}
+
 TEST_F(PoolLogTest, RestoredLogJoinsTheOneOfAnInterimRun) {
   // A fixed number makes the logs overlap, as a clock that was set back could.
   for (const bool is_overlapping : {false, true}) {
