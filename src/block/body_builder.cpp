@@ -171,7 +171,9 @@ struct BlockBodyBuilder::State {
       std::copy_n(body.buffer.data(), list_bytes, buffer.data());
       body.buffer = std::move(buffer);
       if (body.buffer.size() == max_list_bytes) cutter.emplace(handle_segment, max_list_bytes);
-      if (body.buffer.size() >= kMinPopulatedListBytes)
+      // Only the first segment of a longer list is urgent, and that thread would compete with it.
+      if (body.buffer.size() >= kMinPopulatedListBytes &&
+          !(handle_segment && max_list_bytes > kMaxWholeListBytes))
         populate_thread = try_start_thread<std::jthread>(populate_pages, body.buffer.get_span());
     }
     // The hash thread reads the offsets, so they must not be reallocated while it runs.

@@ -5,6 +5,7 @@
 #include "base/background_thread.h"
 #include "base/best_effort.h"
 #include "base/memory_reservation.h"
+#include "block/list_segment.h"
 #include "runtime/block_size_predictor.h"
 #include "runtime/node_runtime.h"
 
@@ -37,17 +38,23 @@ class BufferPrefaulter {
       start_recycling_period();
     }
     if (update_time_ != kNoDeadline && now < update_time_) return;
-    update_time_ = kNoDeadline;
-    reserve_buffers(predictor_.predict_block_size());
+    const bool follows_block = std::exchange(update_time_, kNoDeadline) != kNoDeadline;
+    reserve_buffers(predictor_.predict_block_size(), follows_block);
   }
 
  private:
   /// Ignores small changes, so that the reservation of a constant size expires with its period.
-  void reserve_buffers(BlockSize size) {
-    if (size.list_bytes <= list_bytes_ + list_bytes_ / 32 && size.list_bytes >= list_bytes_ / 2)
+  /// Each block renews a producer's, because no received block uses the list for its upload.
+  void reserve_buffers(BlockSize size, bool follows_block) {
+    const bool is_producer = node_.get_producer_key().has_value();
+    const bool has_changed =
+        size.list_bytes > list_bytes_ + list_bytes_ / 32 || size.list_bytes < list_bytes_ / 2;
+    if (!has_changed && !(is_producer && follows_block && size.list_bytes > kMaxWholeListBytes))
       return;
+    reserve_recycled_buffers(
+        estimate_buffer_sizes(size, node_.get_pool().get_transaction_count(), is_producer));
+    if (!has_changed) return;
     list_bytes_ = size.list_bytes;
-    reserve_recycled_buffers(estimate_buffer_sizes(size, node_.get_pool().get_transaction_count()));
     reserve_heap_memory(estimate_symbol_bytes(size));
   }
 
