@@ -51,11 +51,32 @@ Rows have 6 to 16 blocks and a standard error of about 1%, and compare only with
 | A bottleneck keeps its parents from the start | 32 MB | 841; 1.415 times the need | 822; 1.361 |
 | A decoded manifest is requested only for possible subscribers | `field`, 100 nodes | 889; wire ratio 1.454 | 893; 1.425 |
 
+## Together, on fresh seeds
+
+4f79836 against those changes, with the seeds 101 to 103.
+
+| Case | Before | After | Slow nodes' bytes over their need |
+| --- | --- | --- | --- |
+| Operators, 32 MB | 842 | 821 | 1.444 to 1.398 |
+| Operators, 130 MB | 2,485 | 2,288 | **1.331 to 1.352** |
+| Operators, 326 MB, 48 nodes, which also wait for the disk | 6,122 | 5,946 | 1.340 to 1.326 |
+| `crash`; `withhold`, with 128 MB on 100 nodes | 1,474; 1,558 | 1,390; 1,463 | |
+| `capacity`, 1,000 nodes, one block of seed 11 | 3,509; t100 3,979 | 3,428; **4,528** | |
+
+Sixteen processes with those lines at scale 8 and 130 MB took 2,148, 2,117 and 2,106 at 4f79836, and 2,092, 2,069 and 2,039 at 3fdb0b1, which has other changes too (seeds 401 to
+403, alternating). Full downlinks received 1.31 to 1.33 times their need before, and 1.27 to 1.29 after.
+
+**What stands in the way.** From 400 ms to the end, the line is now 95 to 100% full, so only fewer bytes can help. Headers, descriptors and control alone make 1.21 times the need.
+The surplus at a list's end adds 0.03 at 130 MB, and saves more time than it takes. At 32 MB a slow node receives the manifest 1.6 times, and each rule that cut that delayed the match as much.
+
 ## What failed
 
 | Variant | Result |
 | --- | --- |
 | A bottleneck requests no surplus manifest of a whole block | 868 against 841. The stripes arrive 400 ms apart, and the match has to precede the last body symbols. |
+| It requests at most 1.2 times the manifest, or none of it on the stripes that start last | 1% fewer bytes at most, and the same time |
+| Its status declines pushes | 2% fewer bytes, and the same time |
+| It has a surplus only for the last 12 MB | -0.5 ± 0.5% |
 | It requests 92% of a segment's estimate, and the rest after the match | 1% fewer bytes, and the same time |
 | Grants that shorten the queue within 200 ms, and refill it within 150 | +2.2 ± 1.6% |
 | A saturated node takes parents for 700 ms | -0.3% |
