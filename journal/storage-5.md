@@ -78,7 +78,7 @@ One transaction upgrades the index and writes the snapshot, so a lack of space l
 between the two writes the snapshot again. A record in it asks for the adoption of unindexed files, as `recover` does, and is cleared after the old files are deleted.
 
 Format 4's undo of a restored index's decisions was not kept for the migration: it is the cause of the reversed rejections. Such an index keeps its decisions, and the files that contradict
-them stay unheld. `producer-limits` narrows the set only if the index has the digest of another version of that file, which 0.4.0 never wrote.
+them stay unheld. If the undo file names the index's latest generation, a crash has left those files, and they are removed. `producer-limits` narrows the set only if the index has the digest of another version of that file, which 0.4.0 never wrote.
 
 Blocks that an earlier release pruned keep their ID, parent and height without a header, and count as connected. Blocks that it held without a connection stay held.
 

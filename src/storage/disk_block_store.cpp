@@ -44,8 +44,13 @@ DiskBlockStore::DiskBlockStore(const DiskStoreOptions& options, FileSystem& file
         return adopts_files || has_contents(block_id);
       });
       if (!adopts_files) return;
-      adopt_block_files(directory_, *this, options.chain_id);
-      remove_format_4_files(file_system, options.data_directory);
+      const std::vector<BlockId> deleted_ids =
+          adopt_block_files(directory_, *this, options.chain_id);
+      if (was_format_4_index_current(file_system, options.data_directory, writer)) {
+        for (const BlockId& block_id : deleted_ids) discard_block(block_id);
+        directory_.sync_names();
+      }
+      remove_format_4_files(file_system, options.data_directory, writer);
       writer.write_record(UpdateKind::kReclaim, kAdoptionRecord, {});
     });
   } catch (const UnreadableDataError& error) {

@@ -2,10 +2,11 @@
 
 #include <fmt/core.h>
 
-#include "storage/index_writer.h"
-
 namespace blockrelay {
 namespace {
+
+/// The IDs of the index's generations. The name of an undo file starts with the latest.
+constexpr std::string_view kGenerationsRecord = "generations";
 
 std::vector<std::string> list_undo_files(FileSystem& file_system, const std::string& directory) {
   std::vector<std::string> paths;
@@ -38,7 +39,18 @@ void check_format_4_files(FileSystem& file_system, const std::string& data_direc
       quote_text(data_directory + "/blocks"), quote_text(data_directory + "/blocks-mount")));
 }
 
-void remove_format_4_files(FileSystem& file_system, const std::string& data_directory) {
+bool was_format_4_index_current(FileSystem& file_system, const std::string& data_directory,
+                                IndexWriter& writer) {
+  const Bytes record = writer.read_record(kGenerationsRecord);
+  const std::vector<std::string> paths = list_undo_files(file_system, data_directory);
+  if (paths.size() != 1) return false;
+  const std::string name = paths[0].substr(paths[0].rfind('/') + 1);
+  return std::string(record.begin(), record.end()).ends_with(name.substr(0, name.find('.')) + " ");
+}
+
+void remove_format_4_files(FileSystem& file_system, const std::string& data_directory,
+                           IndexWriter& writer) {
+  writer.write_record(IndexWriter::UpdateKind::kReclaim, kGenerationsRecord, {});
   for (const char* name : {"/blocks-mount", "/blocks/owner", "/index.sqlite-shm"})
     file_system.remove_file(data_directory + name);
   for (const std::string& path : list_undo_files(file_system, data_directory))

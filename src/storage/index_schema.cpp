@@ -130,8 +130,7 @@ constexpr const char* kVersion5Additions = R"sql(
   -- A record's value is the concatenation of its rows.
   ALTER TABLE records RENAME TO former_records;
   CREATE TABLE records (part_index INTEGER PRIMARY KEY, name TEXT NOT NULL, value BLOB NOT NULL);
-  INSERT INTO records SELECT max(rowid), CAST(name AS TEXT), value FROM former_records
-    WHERE name != 'generations' GROUP BY 2;
+  INSERT INTO records SELECT max(rowid), CAST(name AS TEXT), value FROM former_records GROUP BY 2;
   DROP TABLE former_records;
   CREATE INDEX records_by_name ON records (name);
   -- The only table that the commit log omits.

@@ -32,12 +32,16 @@ void wipe_store(const std::string& data_directory, bool keeps_blocks, FileSystem
                       {kAdoptionRecord, Bytes{1}}});
 }
 
-void adopt_block_files(BlockDirectory& directory, IndexReader& store, const Hash& chain_id) {
+std::vector<BlockId> adopt_block_files(BlockDirectory& directory, IndexReader& store,
+                                       const Hash& chain_id) {
   const IndexTotals totals = store.get_totals();
   std::map<BlockReference, SignedHeader> headers_by_block;
+  std::vector<BlockId> deleted_ids;
   directory.scan_files([&](const BlockId& block_id) {
     const std::optional<StoredBlock> entry = store.find_entry(block_id);
-    if (entry && entry->availability != Availability::kAbsent) return;
+    if (entry && entry->availability == Availability::kStored) return;
+    if (entry && entry->availability != Availability::kAbsent)
+      return deleted_ids.push_back(block_id);
     try {
       const auto file = directory.open_block(block_id);
       const SignedHeader& header = file->get_signed_header();
@@ -73,6 +77,7 @@ void adopt_block_files(BlockDirectory& directory, IndexReader& store, const Hash
       events.push_back({BlockState::kHeld, block_id, header.parent_id, header.height});
   }
   store.append_events(events, headers);
+  return deleted_ids;
 }
 
 }  // namespace blockrelay

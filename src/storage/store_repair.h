@@ -18,7 +18,8 @@ void wipe_store(const std::string& data_directory, bool keeps_blocks,
                 FileSystem& file_system = get_posix_file_system());
 
 /// Verifies the block files that have no record, and holds those that no decision excludes. Deletes
-/// none. Throws UnreadableDataError.
-void adopt_block_files(BlockDirectory& directory, IndexReader& store, const Hash& chain_id);
+/// none, and returns the blocks that are pruned or rejected. Throws UnreadableDataError.
+std::vector<BlockId> adopt_block_files(BlockDirectory& directory, IndexReader& store,
+                                       const Hash& chain_id);
 
 }  // namespace blockrelay

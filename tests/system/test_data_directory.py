@@ -107,6 +107,26 @@ def test_upgrade_refuses_blocks_that_are_unmounted_or_have_another_owner(node, t
     assert "in use by the data directory" in get_start_error(node, copy_directory)
 
 
+@pytest.mark.parametrize("is_index_restored", [False, True])
+def test_upgrade_removes_files_of_deleted_blocks_unless_the_index_was_restored(
+    node, is_index_restored
+):
+    install_fixture(node, 4)
+    with edit_index(node.directory) as index:
+        rows = index.execute(
+            "SELECT block_id FROM block_rows WHERE signed_header IS NULL OR flags & 4"
+        )
+        paths = [node.directory / f"blocks/{block_id.hex()}.block" for (block_id,) in rows]
+        if is_index_restored:
+            index.execute(
+                "UPDATE records SET value = '0123456789abcdef ' WHERE name = 'generations'"
+            )
+    for path in paths:
+        path.touch()  # A power loss has reverted the removal.
+    node.start()
+    assert [path.exists() for path in paths] == [is_index_restored] * 3
+
+
 def add_prunable_blocks(directory, block_count):
     """Adds invalid blocks at height 3 to a format 2 index. A prune reads no header or file."""
     block_ids = [hashlib.sha256(b"%d" % index).digest() for index in range(block_count)]

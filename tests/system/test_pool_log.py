@@ -55,6 +55,8 @@ def kill_node(node):
 
 def check_completed_block(node, block_id):
     assert node.wait_for_transactions(block_id) == encode_list(TRANSACTIONS)
+    # A refetched block is served from the cache before its save has replaced the references.
+    wait_until(lambda: not any(node.directory.glob(f"blocks/{block_id}.references")), "the save")
     wait_until(lambda: read_metric(node, "deferred_block_bytes") == 0, "the block file")
     assert [path.suffix for path in node.directory.glob(f"blocks/{block_id}.*")] == [".block"]
     assert node.wait_for_transactions(block_id) == encode_list(TRANSACTIONS)
