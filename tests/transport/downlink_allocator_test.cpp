@@ -109,6 +109,10 @@ TEST(DownlinkGrants, ReachAnIdlePeerWithTheNextShortPacket) {
   AckReport report;
   // A packet with the number 0 that requests no acknowledgement.
   ASSERT_TRUE(link.handle_packet(now, now, Bytes{0, 0}, datagrams, report));
+  // A link's first packet is a ping, which has an acknowledgement in any case.
+  OutgoingPacket ping;
+  link.start_due_packet(now, ping);
+  link.finish_packet(now, std::nullopt, ping);
   link.set_grant(from_mbps(5));
   OutgoingPacket packet;
   link.start_packet(now, /*first_frame_bytes=*/100, packet);
