@@ -45,6 +45,9 @@ The results have the usual hashing cost, and so a lead of only 57 ms, or 25 ms o
 | `withhold`; `crash`; `withhold-third`: 150 nodes, every node a producer, 4 blocks | 660; 657; 916 | 662; 658; 925 (±14) | 0.01 to 0.04 less |
 | `false-claims`; `false-claims-peers`: the same, 8 blocks | 615; 593 | 607; 585 | 0.04 to 0.05 less |
 
+Processes confirmed the mechanism, but no gain. On 12 of them at scale 2 and without trees, the lead was only 16 ms, after which a node had 3.5 parents. In three alternating runs of four blocks,
+the median t95 was 610, 594 and 543 ms without it and 623, 633 and 538 with it, and the worst 698, 696 and 614 against 688, 655 and 551.
+
 A block that the ledger has signed is not preannounced. Its header would have to leave in a request that can still be refused, after which the ledger may sign another block of that height.
 Such a ledger can give notice. Handles get none either, because the block's size is unknown.
 
@@ -62,6 +65,9 @@ The patch is in `experiments/serial_stages`. The variants of operators had 2.2 t
 | No body symbol is sent unasked | | +14 |
 | The manifest is sent unasked on all paths | | +13 |
 | A manifest redundancy of 1.8: the manifest comes 60 ms earlier | | +54 |
+
+With preannouncements, these also stayed within 5 ms on operators: a manifest redundancy of 1.25, unrequested symbols within 180 ms of the root, slow uplinks offered last, and an offer budget that grows
+faster than the uplink. Unrequested symbols within only 100 ms cost 10.
 
 ## What stands in the way
 
