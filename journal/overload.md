@@ -143,6 +143,9 @@ Processes shared three cores with their ledger and the emulator, which were 69 t
 | Processes, 4 nodes at scale 2: burst of 12 at 70%, worst block from its publish call | 5.3 s, plus at most 1.1 s of a late call | 5 s | 7.5 s |
 | Processes, 3 nodes at 89 MB/s: pause, until the lag is under 3 s | 2.1, 2.0, 1.4 s; before this round 1.8, 1.4, 3.2 s | 0.8 s | 5 s |
 | The same with a kill, before the early sample | **9.7**, 3.6, 4.4 s; before this round 3.6, 3.4, 4.0 s | 0.8 s | 5 s |
+| The same at the end of the round, on cores that were 96 to 99% busy | **11.8**, 2.7, 4.6 s; a wipe **did not recover** in the remaining 11 s of load, 3 of 3 runs | 0.8 s | 5 s; 20 s |
+| Processes, 4 nodes at scale 2 and 89 MB/s: kill | 3.3, 3.1, 3.1 s; 0.5.0 took 8.5 s, and once did not recover in 18 s | 0.8 s | 5 s |
+| The same: wipe, with a checkpoint and the pool sent again | 4.3, 3.7, 3.3 s | | 20 s |
 | Processes, 3 nodes at 50 Mbit/s: twice the load for 310 s | 74 MB/s; at most 1.3 GB per node; blocks took 0.6 s again 3.7 s after the backlog's last call | 77 MB/s | |
 | Simulated burst of 100 on 48 nodes | 23.1 s | 16 s | 24 s |
 | Simulated kill and wipe at 89 MB/s, with no pool for the missed blocks, before this round | **12.4** and **20.6 s** | 9.8 s | 5 and 20 s |
@@ -150,4 +153,5 @@ Processes shared three cores with their ledger and the emulator, which were 69 t
 | The same, one every 2.8 s: 3 s pause | 1.9 s | | |
 | The same: kill and wipe, with no pool for the missed blocks | **16** and **33 s** | 8.9 and 17 s on idle links | 1.5 times |
 
-The run with 9.7 s had a ledger that was up to 2.8 s late, which led to the early sample. The ledger of the long run kept its pool within 12 blocks.
+During a recovery the other nodes' worst block took 0.8 to 2.8 s at scale 2, against 0.8 s with 0.5.0, and up to 4.5 s with three nodes at scale 1, whose producer's uplink was
+full. That misses the target of 1.1 times; the cause was not traced. The run with 9.7 s had a ledger that was up to 2.8 s late, which led to the early sample. The ledger of the long run kept its pool within 12 blocks.
