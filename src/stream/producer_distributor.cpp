@@ -230,16 +230,21 @@ class ProducerDistributor final : public Distributor {
   bool add_root(TimePoint now, std::uint32_t stripe) {
     StreamLink* root = nullptr;
     std::pair<int, double> root_cost;
+    // Among slow peers, an uplink above the median still counts.
+    const double reference_factor =
+        std::clamp(state_.uplink_rate / state_.median_uplink_rate, 1.0, kMaxRootUplinkFactor);
     for (StreamLink& link : state_.links) {
       if (link.peer_status.is_complete || has_stripe(link.offered, stripe)) continue;
       const double relative_uplink =
-          state_.segment ? std::max(0.01, state_.get_relative_uplink(link)) : link.relative_uplink;
+          state_.segment ? std::max(0.01, state_.get_relative_uplink(link) / reference_factor)
+                         : link.relative_uplink;
       const Duration queue_cost = state_.segment ? 0ms : kRootQueueWeight * link.queue_delay;
       const int failure_count =
           std::max<int>(std::popcount(link.failed_stripes), link.sequence_failure_count);
-      const std::pair cost{failure_count + link.has_timed_out + 2 * link.is_silent,
-                           get_root_cost_ms(to_milliseconds(link.rtt / 2 + queue_cost),
-                                            std::popcount(link.offered), relative_uplink)};
+      const std::pair cost{
+          failure_count + link.has_timed_out + 2 * link.is_silent,
+          link.sequence_queue_ms + get_root_cost_ms(to_milliseconds(link.rtt / 2 + queue_cost),
+                                                    std::popcount(link.offered), relative_uplink)};
       if (root != nullptr && cost >= root_cost) continue;
       root = &link;
       root_cost = cost;

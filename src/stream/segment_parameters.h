@@ -23,7 +23,9 @@ constexpr Duration kSlowUplinkPenalty = 450ms;
 /// sooner, and leave the last peers of an old one waiting.
 constexpr Duration kCommonStripePenalty = 450ms;
 /// A root offers its stripe to so many peers even if its window is full.
-constexpr int kMinRootOfferCount = 4;
+constexpr int kMinRootOfferCount = 3;
+/// A root's uplink counts as at most this multiple of the median, and as at most the producer's.
+constexpr double kMaxRootUplinkFactor = 2;
 /// The share of the offer window that one slow or greedy subscriber can occupy.
 constexpr double kMaxPeerWindowShare = 0.5;
 /// The weights of a stripe's path, against its segment's nominal time, in the order of offers and

@@ -81,6 +81,8 @@ void SegmentSequence::update_peers(TimePoint now) {
         peer.delivered_symbol_count += link.delivered_symbol_count;
         if (&sequence == this) peer.failure_count += std::popcount(link.failed_stripes);
         peer.has_other_parent |= (link.peer_status.routed & ~link.offered) != 0;
+        if (!peer.latest_link || link.peer_status_time > peer.latest_link->peer_status_time)
+          peer.latest_link = &link;
         peer.last_data_time = std::max(peer.last_data_time, link.last_data_time);
         peer.timeout_time = std::max(peer.timeout_time, link.timeout_time);
         peer.last_receive_time = std::max(peer.last_receive_time, link.last_receive_time);
@@ -98,6 +100,9 @@ void SegmentSequence::update_peers(TimePoint now) {
       const Peer& peer = get_peer(link.link_id);
       link.sequence_symbol_count = peer.delivered_symbol_count;
       link.sequence_failure_count = peer.failure_count;
+      const StreamStatus& status = peer.latest_link->peer_status;
+      link.sequence_queue_ms = status.queue_ms;
+      link.sequence_kilobytes_per_second = status.uplink_kilobytes_per_second;
       link.has_other_parent = peer.has_other_parent;
       link.sequence_data_time = peer.last_data_time;
       link.has_timed_out =

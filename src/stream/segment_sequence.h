@@ -51,6 +51,8 @@ class SegmentSequence {
     std::uint32_t delivered_symbol_count = 0, failure_count = 0;
     TimePoint last_data_time = kDistantPast, timeout_time = kDistantPast;
     TimePoint last_receive_time = kDistantPast;
+    /// The link with the latest status. Valid only in update_peers.
+    const StreamLink* latest_link = nullptr;
     bool has_other_parent = false;
     double owed_symbol_count = 0;
     /// The part of that count that limits only the offers to this peer.

@@ -24,6 +24,8 @@ StreamState::StreamState(TimePoint now, StreamHandle stream_handle,
 }
 
 double StreamState::get_relative_uplink(const StreamLink& link) const {
+  if (link.sequence_kilobytes_per_second > 0)
+    return 1e3 * link.sequence_kilobytes_per_second / median_uplink_rate;
   return link.peer_status.sequence_number == 0
              ? link.relative_uplink
              : 1e3 * link.peer_status.uplink_kilobytes_per_second / median_uplink_rate;
@@ -166,8 +168,15 @@ double StreamState::find_status_median(std::uint32_t StreamStatus::*field, doubl
 
 void StreamState::update_rates(double own_uplink_rate) {
   uplink_rate = own_uplink_rate;
-  const double median_kilobytes_per_second =
-      find_status_median(&StreamStatus::uplink_kilobytes_per_second, uplink_rate / 1e3);
+  median_buffer_.assign(1, uplink_rate / 1e3);
+  for (const StreamLink& link : links) {
+    if (link.sequence_kilobytes_per_second > 0) {
+      median_buffer_.push_back(link.sequence_kilobytes_per_second);
+    } else if (link.peer_status.sequence_number > 0) {
+      median_buffer_.push_back(link.peer_status.uplink_kilobytes_per_second);
+    }
+  }
+  const double median_kilobytes_per_second = find_median(median_buffer_);
   median_uplink_rate = 1e3 * std::max(1.0, median_kilobytes_per_second);
   // The relays cannot sustain more than their typical uplink, however fast the producer is.
   const double kilobytes_per_second =

@@ -44,6 +44,8 @@ struct StreamLink {
   /// all segments.
   std::uint32_t sequence_symbol_count = 0, sequence_failure_count = 0;
   TimePoint sequence_data_time = kDistantPast;
+  /// For a segment: the queue and the uplink in the latest status of any segment, or 0.
+  std::uint32_t sequence_queue_ms = 0, sequence_kilobytes_per_second = 0;
   /// For a segment: the peer has stopped sending packets of any kind, and most others have not.
   bool is_silent = false;
   /// For a segment: in some segment, the peer has had a stripe that this node did not offer it.

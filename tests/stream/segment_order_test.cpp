@@ -83,6 +83,20 @@ TEST_F(SegmentOrder, PeerWithAFullWindowGetsNoOfferAndLeavesTheOthersTheirs) {
   EXPECT_NE(state.links.back().offered, 0);
 }
 
+TEST_F(SegmentOrder, NewSegmentKnowsThePeersLatestUplinksAndQueues) {
+  add_links(3);
+  for (StreamLink& link : add_segment(0, 100).links) {
+    const bool is_slow = link.link_id == 0;
+    link.peer_status = {.sequence_number = 1,
+                        .uplink_kilobytes_per_second = is_slow ? 2'500U : 12'500U,
+                        .queue_ms = is_slow ? 900U : 0U};
+    link.peer_status_time = now;
+  }
+  const StreamState& state = add_segment(0, 200);
+  EXPECT_DOUBLE_EQ(state.get_relative_uplink(state.links.front()), 0.2);
+  EXPECT_EQ(state.links.front().sequence_queue_ms, 900U);
+}
+
 TEST_F(SegmentOrder, CompetitorThatOnlyAnnouncesDelaysAListOnce) {
   std::size_t first_index = 100;
   const std::array states{&add_segment(0, first_index), &add_segment(1, first_index)};
