@@ -29,12 +29,13 @@ Mean t95 in ms, with the same program for both orders. Seeds from 390101 are fre
 | Case | Random order | Sorted | `wire_bytes_ratio` |
 | --- | --- | --- | --- |
 | `field.toml` without trees, 100 modelled nodes, 32 blocks, seeds 11 to 14 | 922 | 892 | 1.47, 1.38 |
+| The same on 1,000 nodes with preannouncements, 5 fresh blocks | 1,045 | 1,008 | 1.53, 1.44 |
 | `machines/operators.toml`, 96 modelled nodes, 18 blocks | 843 | 799 | 1.31, 1.21 |
 | `capacity.toml`, 60 modelled nodes, 6 blocks | 2,962 | 2,767 | 1.07, 0.95 |
 | 4 processes with 50 Mbit/s, one run of two blocks: 32 MB | 506 | 492 | 0.96, 0.88 |
 | The same, 64 MB in segments | 970 | 915 | 1.01, 0.92 |
 
-The ratio's denominator does not depend on the order. Both simulations of 32 MB have a fast disk.
+The ratio's denominator does not depend on the order. The simulations of 32 MB have a fast disk.
 
 **A node of 0.5.0 has to fetch such a block.** The first version used the format if all of the producer's peers were upgraded. But an operator upgrades a producer together with the nodes in
 front of it, and the rest of the network would then fetch hop by hop. A flag that spreads from each old link would let one node disable the format for ever. So segments always use it, and
