@@ -9,11 +9,9 @@ from types import SimpleNamespace
 
 import pytest
 
-from blockrelay_client import RelayClient
 from local_node import CheckError
 from node_process import BIN_DIRECTORY, REPOSITORY, run_program, wait_until
 from power_loss.check import check_height_index
-from power_loss.decisions import has_expected_files
 
 
 def make_command(name, directory, options):
@@ -72,26 +70,6 @@ def test_check_detects_a_deleted_block_file(tmp_path):
     block_id = read_entries(tmp_path, "publish")[0]["block_id"]
     (tmp_path / f"data/node0/blocks/{block_id}.block").unlink()
     assert f"node0: block {block_id} is unreadable" in run_check(tmp_path, expected_status=1)
-
-
-def test_check_accepts_only_the_file_of_an_uncommitted_save_as_a_surplus(node):
-    pruned_id, held_id, rejected_id = node.publish_chain(3)
-    client = RelayClient(node.directory)
-    client.reject_block(rejected_id)
-    client.prune_blocks(2)
-    wait_until(lambda: has_expected_files(client, node.directory, 0), "the deletions")
-    for block_id, cut_count, is_expected in [
-        ("ab" * 32, 1, True),
-        ("ab" * 32, 0, False),
-        (pruned_id, 1, False),
-        (rejected_id, 1, False),
-    ]:
-        path = node.directory / f"blocks/{block_id}.block"
-        path.touch()
-        assert has_expected_files(client, node.directory, cut_count) == is_expected
-        path.unlink()
-    (node.directory / f"blocks/{held_id}.block").unlink()
-    assert not has_expected_files(client, node.directory, 1)
 
 
 def test_check_detects_lost_decisions(tmp_path):

@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from blockrelay_client import ApiError, BlockRejectedError, RelayClient
+from blockrelay_client import BlockRejectedError, RelayClient
 from local_node import CheckError
 
 from .cluster import LEDGER_NODE_NAME, Cluster
@@ -60,31 +60,15 @@ def check_decisions(cluster: Cluster, client: RelayClient, record: Record) -> No
         if client.get_block_transactions(block_id) != _make_transactions(parent_id):
             raise CheckError(f"{LEDGER_NODE_NAME}: block {block_id} has wrong transactions")
         block_id = parent_id
-    directory = cluster.directory / LEDGER_NODE_NAME
     cluster.wait_until(
-        lambda: has_expected_files(client, directory, cut_count=len(record.publish_counts)),
+        lambda: _has_only_listed_files(client, cluster.directory / LEDGER_NODE_NAME),
         f"{LEDGER_NODE_NAME} has deleted the files of all pruned and rejected blocks",
     )
     print(f"{LEDGER_NODE_NAME}: {heights} rejected_count={len(record.rejected_ids)}", flush=True)
 
 
-def _is_unknown_block(client: RelayClient, block_id: str) -> bool:
-    try:
-        client.get_block(block_id)
-    except ApiError as error:
-        return error.code == "block_not_found"
-    return False
-
-
-def has_expected_files(client: RelayClient, directory: Path, cut_count: int) -> bool:
-    """Each cut may also leave the file of one save that it has interrupted before the commit."""
+def _has_only_listed_files(client: RelayClient, directory: Path) -> bool:
     status = client.get_status()
     heights = range(max(status["prune_height"], 1), status["tip_height"] + 1)
     block_ids = {block["block_id"] for height in heights for block in client.list_blocks(height)}
-    file_ids = {path.stem for path in directory.glob("blocks/*.block")}
-    unlisted_ids = file_ids - block_ids
-    return (
-        block_ids <= file_ids
-        and len(unlisted_ids) <= cut_count
-        and all(_is_unknown_block(client, block_id) for block_id in unlisted_ids)
-    )
+    return block_ids == {path.stem for path in directory.glob("blocks/*.block")}
