@@ -148,12 +148,16 @@ void BlockDirectory::schedule_rename(const BlockId& block_id, const std::string&
   }
 }
 
-void BlockDirectory::rename_committed_file(const BlockId& block_id) {
+void BlockDirectory::rename_committed_files() {
   const std::lock_guard lock(rename_mutex_);
-  const auto entry = pending_renames_.find(block_id);
-  if (entry == pending_renames_.end()) return;
-  file_system_.rename_file(entry->second.first, entry->second.second);
-  pending_renames_.erase(entry);
+  std::erase_if(pending_renames_, [&](const auto& entry) {
+    bool is_committed = false;
+    const bool is_success = try_storage_operation([&] {
+      is_committed = has_record_(entry.first);
+      if (is_committed) file_system_.rename_file(entry.second.first, entry.second.second);
+    });
+    return is_committed && is_success;
+  });
 }
 
 void BlockDirectory::remove_uncommitted_file(const BlockId& block_id) {

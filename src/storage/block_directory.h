@@ -26,8 +26,9 @@ class BlockDirectory {
   BlockDirectory(FileSystem& file_system, std::string path, WriteMeter& write_meter,
                  BlockPredicate has_record);
 
-  /// Call after the commit of a kHeld event. Until it succeeds, the temporary file is read.
-  void rename_committed_file(const BlockId& block_id);
+  /// Call after the commit of events. If a rename fails, the temporary file is read until a later
+  /// call or a start has renamed it.
+  void rename_committed_files();
   /// Creates or replaces the block's file.
   void write_block(const Block& block);
   // As in BlockStore. Each append first calls prepare_append, which may throw.

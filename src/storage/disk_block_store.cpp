@@ -157,11 +157,7 @@ void DiskBlockStore::append_events(std::span<const BlockEvent> events,
     unused_ids = updater.append_events(events, headers);
   });
   for (const BlockId& block_id : unused_ids) unused_files_.remove_block(block_id);
-  for (const BlockEvent& event : events) {
-    // After a failure, the next start renames the file.
-    if (event.type == BlockState::kHeld)
-      try_storage_operation([&] { directory_.rename_committed_file(event.block_id); });
-  }
+  directory_.rename_committed_files();
   // collect_garbage reports the error.
   try_storage_operation([&] { unused_files_.retry_removals(); });
 }

@@ -70,6 +70,15 @@ def test_decision_that_the_index_refuses_has_no_effect_after_a_restart(node):
     assert read_state(node, block_ids) == expected_state
 
 
+def test_failed_rename_is_repeated_at_the_next_save(node):
+    # A start creates 16 temporary files, and uses the last one first.
+    with inject_errors(node, node.directory / "blocks/15.incoming", "rename,renameat,renameat2"):
+        (first_id,) = node.publish_chain(1)
+    assert read_block(node, first_id).status == 200
+    (second_id,) = node.publish_chain(1, first_id)
+    assert {path.stem for path in node.directory.glob("blocks/*.block")} == {first_id, second_id}
+
+
 def test_repeated_prune_needs_a_sync_after_a_failed_commit(node):
     block_ids = node.publish_chain(3)
     with inject_errors(node, get_commit_log(node), SYNC_CALLS):
