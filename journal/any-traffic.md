@@ -130,6 +130,7 @@ The last three rows also pushed after another stream had had the links. That rai
 
 **The search.** On the 100 tuning conditions, the median fell from 1.81 to 1.72, and the blocks above 2 from 212 to 167 of 612; with empty pools, from 2.32 to 2.09. That includes the other changes
 of the period. [500 fresh conditions](../docs/performance.md#random-conditions) gave 1.69, before dense chains were sent as one sequence.
+In seed 771066, one node held no further block for 300 s. The simulator was at fault: a thread that waited for a scheduler tick was postponed again whenever a window ended exactly at that tick.
 
 **The limit** follows its definition, but small blocks and late competitors cannot reach it. It lets every byte take the shortest path, although the producer's uplink sends each byte to only one root.
 It charges nothing for an answer, the disk or a busy core, and lets pools supply a miss without a round trip. It also divides the common misses among all competitors, even if the first is complete before the second starts.

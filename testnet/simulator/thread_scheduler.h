@@ -16,7 +16,9 @@ class ThreadScheduler {
   /// now is the end of the thread's latest iteration.
   TimePoint find_start_time(TimePoint now, TimePoint event_time) const {
     if (event_time >= now || !has_exceeded_share_) return std::max(now, event_time);
-    return now + kSchedulerTick - (now.time_since_epoch() + tick_phase_) % kSchedulerTick;
+    // The caller may repeat the call at the returned tick, which must not postpone the start.
+    const Duration elapsed = (now.time_since_epoch() + tick_phase_) % kSchedulerTick;
+    return now + (kSchedulerTick - elapsed) % kSchedulerTick;
   }
 
   /// tick_wait is the time for which the thread has been runnable.
