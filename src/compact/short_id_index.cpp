@@ -12,7 +12,8 @@ constexpr std::size_t kPageEntryCount = 256;
 /// At this load, 2% of the buckets are full, and 4% of the lookups meet an unrelated tag.
 constexpr std::size_t kMeanBucketLoad = 9;
 /// An entry is omitted if this many consecutive buckets are full, which needs many equal keys.
-constexpr std::size_t kMaxProbeCount = 4;
+/// With 4, chance alone omits about one entry in four million.
+constexpr std::size_t kMaxProbeCount = 10;
 /// The temporary arrays of a batch, and the entries that it loads, stay in the L2 cache.
 constexpr std::size_t kLookupBatchCount = 4 * kPageEntryCount;
 /// A key of more entries counts as a miss. Rationale: a faulty producer could otherwise make each

@@ -55,6 +55,23 @@ TEST_F(SegmentGroupTest, IndexFindsTheCandidatesOfAScanAtEachSupportedWidth) {
   }
 }
 
+// Each index has another secret multiplier, so its buckets overflow at other positions.
+TEST_F(SegmentGroupTest, IndexOmitsNoEntryByChance) {
+  ShortIdFormat wide_format = format;
+  wide_format.bit_count = 32;
+  const auto block_pool = std::make_shared<PoolSnapshot>(1, make_block_segment(block));
+  const auto short_ids = compute_short_ids(wide_format, block->body.transaction_ids);
+  std::vector<std::uint32_t> lengths;
+  for (const Bytes& transaction : transactions) lengths.push_back(transaction.size());
+  std::size_t omitted_count = 0;
+  for (int index = 0; index < 800; ++index) {
+    const LoadedCandidates loaded =
+        ShortIdIndex(block_pool, wide_format).match_manifest(wide_format, short_ids, lengths);
+    omitted_count += std::ranges::count(loaded.candidates.matches, false, &PoolMatch::is_found);
+  }
+  EXPECT_EQ(omitted_count, 0U);
+}
+
 TEST_F(SegmentGroupTest, IndexServesNoWidthTwoBitsBelowTheFirst) {
   EXPECT_EQ(group.find_index(pool, {block->block_id}), nullptr);
   ShortIdFormat wider_format = format;
