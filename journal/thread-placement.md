@@ -22,6 +22,11 @@ medians in ms of 27 blocks in three alternating runs, on a host with a load of 6
 **No change gains alone,** which is why [busy-cores.md](busy-cores.md) rejected the slice. In 16 to 32 blocks of whole lists, the header took 63 to 65 ms without a change, 66 with
 bound helpers, 61 with the buffer, 63 with the slice, and 66 with bound helpers and the slice. Four unbound threads for each core gave 64, and four bound ones 67.
 
+On 96 separate machines, with other changes, the first header of four 33 MB blocks took 163, 95, 97 and 88 ms against 160, 117, 170 and 123.
+
+**The slice costs a saturated host.** With 60 nodes of the stand-in on four cores, it raised the CPU time by 2 to 16% in eight of nine pairs of runs. An overloaded node therefore uses the
+kernel's default, which gave 66.6 and 66.7 ms against 66.2 and 64.6.
+
 The gain may be smaller on a machine with only two cores, whose kernel balances them sooner and has a default slice of 1.4 ms.
 
 The producer's lookup of its references also took four threads while its manifest was being built. It now has one; that was not measured alone.
@@ -36,7 +41,7 @@ The producer's lookup of its references also took four threads while its manifes
 
 ## The hop delay
 
-Its p99 of 60 to 150 ms is not the wait for a core, which gives 5 to 12 ms on two busy cores without loss. The metric ends before the pacer, but includes a symbol's wait for its descriptor.
+Its p99 is 5 to 12 ms on two busy cores without loss, and 60 to 200 ms on separate machines. The metric ends before the pacer, but includes a symbol's wait for its descriptor.
 `machines/operators.toml`, simulated with 1% loss, one seed and 16 blocks:
 
 | Sent twice | Symbols that wait for over 8 ms | Mean t95, ms | `wire_bytes_ratio` |
@@ -49,3 +54,6 @@ Its p99 of 60 to 150 ms is not the wait for a core, which gives 5 to 12 ms on tw
 Nearly all of those waits exceed 25 ms, because they last until a retransmission. About 0.3% of the symbols wait for an announcement instead. So the p99 lies at the edge of this
 group, and measures the loss rate. Duplicates would move it out, but do not shorten t95: to the code, a late symbol is one more erasure. They were rejected, and
 `/v1/diagnostics` now reports the group as `deferral_delay`.
+
+On the separate machines, 1.19% of the symbols were in that group, with a median of 200 ms. **The others had a median of 2 ms, but still a p99 of 60.** That is not explained. The likely cause is
+that the network thread needs more than its quarter of a core beside two workers and a busy thread: the pair has a p99 of 25 ms with 1 Gbit/s and two busy threads on each core.

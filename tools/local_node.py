@@ -64,13 +64,16 @@ class NodeLauncher:
         *options: str,
         address: str = "127.0.0.1",
         command_prefix: Sequence[str] = (),
+        is_producer: bool = True,
     ) -> Iterator[LocalNode]:
         """Does not wait for the start. Ends with SIGKILL, so no shutdown completes any write."""
         directory = self.directory / name
         (directory / "addresses.json").unlink(missing_ok=True)
         command: list[str | Path] = [self._program, "run", "--data-dir", directory, *options]
         command += ["--listen", f"{address}:0", "--api-listen", "127.0.0.1:0"]
-        command += ["--producer", public_key, "--producer-key", self._key_path]
+        command += ["--producer", public_key]
+        if is_producer:
+            command += ["--producer-key", self._key_path]
         with subprocess.Popen([*command_prefix, *command, "--log-level", "warning"]) as process:
             try:
                 yield LocalNode(directory, process)

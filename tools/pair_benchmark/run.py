@@ -50,7 +50,9 @@ def start_nodes(
         options = ["--no-discovery", "--max-upload-mbps", str(conditions.mbps), *peer_options]
         launcher.create_node(role)
         node = cleanup.enter_context(
-            launcher.launch_node(role, public_key, *options, command_prefix=prefix)
+            launcher.launch_node(
+                role, public_key, *options, command_prefix=prefix, is_producer=role == "producer"
+            )
         )
         wait_until(node.has_started, f"the {role} has started", TIMEOUT_S)
         nodes[role] = MeasuredNode(node)
