@@ -25,12 +25,12 @@ a segment keeps its buffer, as it does if the pool supplies less than half.
 ## Result
 
 `tools/measure_pair.py --block-mb 320 --busy-count 1 --disk-mb-per-s 125` on four cores of a loaded host. Figures are the receiver's medians and ranges. Each pair of columns alternated with
-4f79836 three times, except where noted. The benchmark's receiver used to have a producer key; the last column is without it.
+4f79836 three times, except where noted. None of these receivers reserved a list for publishing.
 
-| | 0.5.0 | 4f79836 | Two reserved buffers | 4f79836 | **Five reserved buffers** |
+| | 0.5.0 | 4f79836 | **Two reserved buffers** | 4f79836 | Five reserved buffers |
 | --- | --- | --- | --- | --- | --- |
-| Memory with a pause of 3.5 s, MB | 927 | 564 | 315 (289 to 324) | 560 | **374 (362 to 374)** |
-| With a pause of 1 s; one run for 0.5.0 and the last two | 931 | 935 | 425 (390 to 431) | 923 | **431** |
+| Memory with a pause of 3.5 s, MB | 927 | 564 | **315 (289 to 324)** | 560 | 374 (362 to 374) |
+| With a pause of 1 s; one run for 0.5.0 and the last two | 931 | 935 | **425 (390 to 431)** | 923 | 431; 480 in a longer run |
 | CPU time, ms | 1,341 (1,156 to 3,024) | 1,314 (1,163 to 1,412) | 1,621 (1,577 to 1,742) | 1,369 (1,004 to 1,501) | 1,404 (1,036 to 1,616) |
 | Held, ms | 5,948 | 1,793 (1,751 to 1,809) | 1,784 (1,769 to 2,959) | 1,803 (1,743 to 2,658) | 1,806 (1,779 to 3,123) |
 
@@ -39,8 +39,9 @@ A third comparison gave 1,457 against 1,449 ms of CPU time. In profiles, the new
 With a ledger that removed the block's transactions after 1 s and then replaced them, the whole resident set was 1,085 MB instead of 1,333 at the block, and 723 instead of 971 after 12 s.
 
 **Reserving too little failed on separate machines.** The first version reserved two segment buffers, and no list for a producer. On 96 machines, where a fresh MB costs up to 3 ms, half of
-the nodes held 130 MB after 2,247 to 2,763 ms instead of 1,984 to 2,172, and a producer's first header took up to 244 ms instead of 88. Their memory suggests five to seven segments at once. A node now reserves five
-buffers, and a whole list if it has a producer key. Such a node therefore saves nothing with spaced blocks.
+the nodes held 130 MB after 2,247 to 2,763 ms instead of 1,984 to 2,172, and a producer's first header took up to 244 ms instead of 88. A node with a producer key now
+reserves the first 80 MiB of a list, and a segmented upload has no thread that populates the rest. One further run then had a t95 of 2,366 and 2,376 ms instead of 3,108 and 2,737, first headers after
+53 to 57 ms, and about 500 MB for 326 MB instead of 650. Reserving the whole list and five segment buffers was therefore withdrawn.
 
 **The CPU target is missed.** Alone on one core, the receiver's reconstruction takes 510 ms. In a node on the loaded host, the same functions take twice as long, mostly in prefetches
 that wait for memory, and the network thread adds 300 ms with a flat profile. Those alone exceed 0.6 times 0.5.0. For 4 million transactions of 20 B, 1.1 of 2.9 s are the match; an index
@@ -48,7 +49,7 @@ with a shared key would save an estimated 0.4 s, and needs another manifest form
 
 ## What got worse
 
-- A node with a producer key reserves about 110 MB more for 320 MB, and the producer's publish call takes 1.55 s instead of 1.2: its lookup and its page faults now have one thread each.
+- The producer's publish call for 320 MB takes 1.55 s instead of 1.27: its lookup and its page faults now have one thread each.
 - A competitor that arrives more than 10 s after a large block cannot be matched against it. That matters only if the ledger has removed those transactions.
 - After those 10 s, a read by handles has to hash the block file.
 - A node with mostly missing transactions has no reserved memory for all of its segments, so its first large block takes more page faults.

@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "base/mapping_cache.h"
 #include "block/list_segment.h"
 #include "compact/segment_group.h"
 #include "fec/codec.h"
@@ -12,9 +13,10 @@ namespace {
 /// Trades idle memory against page faults during a block with many misses.
 constexpr std::size_t kExpectedSymbolCount = 4'096;
 constexpr std::size_t kConcurrentSegmentCount = 2;
-/// The segments that wait for symbols behind a slow link. journal/scattered-blocks.md has the cost
-/// of fewer.
-constexpr std::size_t kDecodedSegmentCount = 5;
+/// The page faults of the rest overlap the stream of these bytes. A mapping of this size has room
+/// for a whole list.
+constexpr std::size_t kReservedUploadBytes = 80 << 20;
+static_assert(kReservedUploadBytes > MappingCache::kMaxLimitedBytes);
 
 /// Returns the buffers that a reconstruction releases when it ends.
 std::vector<std::size_t> estimate_temporary_sizes(BlockSize size) {
@@ -43,8 +45,8 @@ std::vector<std::size_t> estimate_buffer_sizes(BlockSize size, std::size_t pool_
   const std::size_t capacity = SegmentGroup::get_id_capacity(size.transaction_count);
   std::vector<std::size_t> sizes{capacity * sizeof(Hash), capacity * sizeof(void*)};
   sizes.insert(sizes.end(), size.list_bytes / kMaxSegmentBytes, kMaxSegmentBytes / 20);
-  sizes.insert(sizes.end(), kDecodedSegmentCount, kMaxSegmentBytes);
-  if (is_producer) sizes.push_back(size.list_bytes);
+  sizes.insert(sizes.end(), kConcurrentSegmentCount, kMaxSegmentBytes);
+  if (is_producer) sizes.push_back(std::min(size.list_bytes, kReservedUploadBytes));
   std::ranges::copy(ShortIdIndex::estimate_buffer_sizes(pool_count), std::back_inserter(sizes));
   const std::vector<std::size_t> temporary_sizes = estimate_temporary_sizes(
       {kMaxSegmentBytes, size.transaction_count * kMaxSegmentBytes / size.list_bytes});
