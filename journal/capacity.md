@@ -29,6 +29,23 @@ These are means of four blocks on 250 nodes, with seeds 1 and 2, which also tune
 `operators.toml` at 33 and 130 MB changed by under 1% with the first and third step, and `targets/tcp` not at all with the first. With the fourth, 128 MB on 80 nodes are within 3% under
 `crash` and `withhold`, and **7% slower** under `false-claims` (one block).
 
+On other seeds, these steps gave 2,803 and 2,767 on 1,000 nodes, and a first block took **3,100 on 8,000** instead of 3,671.
+
+## Slow roots
+
+A segment's roots were chosen before it had any status, and so by the idle estimates. In a first block, roots with 15 to 26 Mbit/s kept their stripes although their queues had reached a second.
+The figures are first blocks on 250 nodes, whose producers have slow peers.
+
+| Rule, each on top of the previous | Seed 4 | Seed 6 |
+| --- | --- | --- |
+| Before | 3,182 | 2,935 |
+| The uplinks of the latest statuses | 3,103 | 2,885 |
+| Half of the peer's queue as a cost | 2,954 | 2,888 |
+| The whole queue, uplinks up to twice the median, three forced offers (chosen) | 2,881 | 2,941 |
+| Also fewer forced offers by a slow root (not kept) | 2,855 | 2,864 |
+
+Lifting the links' limits while the node drains its own queue gained 15 to 25 ms, which is within the noise, and was not kept.
+
 ## The rate
 
 The queue's growth gives the rate that is left: what was sent, less the capacity times the growth. It is exact while the queue is not empty, so draining samples count too.
@@ -74,3 +91,12 @@ follows its parent by more than a single block's time. It starts with the sixth,
 publish window paused, and took 3,822 for the burst.
 
 Blocks below 256 symbols form no series. In random seed 13024 they gained 2.3 s from one. That run ends 15 s after its last publish call, so a node that was catching up through 2.8 Mbit/s then missed its end.
+
+## What stands in the way
+
+- **A long series is not stable at 160 MB/s.** `overload/sustained.toml`, with 100 blocks and seeds that tuned nothing, stays at 1.1 to 1.4 s for 50 to 70 blocks. Seed 911 then rises to 2.2 s, and seed 912 to
+  **10.8 s** (median 1.5). Before the rules for slow roots, seed 912 reached 3.1 s, and 9.4 s (median 3.6) without a series. In the trace of the 3.1 s, the producer first sends the needed symbols late, and then
+  gives all stripes to three to five roots. Ignoring the roots' earlier failures changed nothing in the 10.8 s. The burst of 100 takes 22.9 s (seed 913).
+- **A later competitor** takes 4,945 beside a first block of 3,028 (`capacity-faults.toml`, 250 nodes, seed 914), because it requests nothing until that block has arrived.
+- **Uneven misses** of a segmented block still all come from the producer.
+- **The producer** needs 2.0 s for the first copy, and the last segment 0.6 s more on 2,000 nodes. Uplinks reach 90% only after a second.
