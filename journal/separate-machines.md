@@ -118,3 +118,8 @@ Seed 4212 at 7340d67. Cells are the ms at which half / 90% / all of the nodes ha
    sixth of the time. A slow producer is usually faster than a fast one, and the slow nodes then receive less surplus.
 2. **At 33 MB the manifest takes 390 ms after the header,** and the header 244 ms. The save is down to 20 ms. [any-traffic.md](any-traffic.md) has the attempts.
 3. **Threads wait for a core four times as long as they run.** The [tunnels](machine-profile.md) take a twelfth of both cores at a higher priority.
+
+## Third question
+
+Do the pacing beside gossip, the fuller slow downlinks and the cheaper stages gain on separate machines, and is the hop delay's p99 the wait for a lost descriptor?
+Four further machines check that a real power loss during the commit log's use and its migration loses no held block or decision.
