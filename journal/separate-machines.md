@@ -123,3 +123,5 @@ Seed 4212 at 7340d67. Cells are the ms at which half / 90% / all of the nodes ha
 
 Do the pacing beside gossip, the fuller slow downlinks and the cheaper stages gain on separate machines, and is the hop delay's p99 the wait for a lost descriptor?
 Four further machines check that a real power loss during the commit log's use and its migration loses no held block or decision.
+
+A last set of machines answers whether the [preannouncement](serial-stages.md) gains, and alternates the final code with 0.5.0.
