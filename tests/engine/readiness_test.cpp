@@ -354,6 +354,24 @@ TEST_P(ReadinessTest, FullDiskWithTooManyHeadersCausesNoDenial) {
   EXPECT_TRUE(distant_node.store.find_header(chain.back()->block_id));
 }
 
+TEST_P(ReadinessTest, MutualVotersBehindAFullDiskCauseNoDenial) {
+  const auto chain = make_chain(HeaderTree::kMaxUnsavedCountPerPeer + 2 * kMaxLogCredit, {}, 0);
+  std::vector<SignedHeader> headers;
+  for (const BlockPtr& block : chain) headers.push_back(*block);
+  TestNode& full_peer = start_new_node();
+  full_peer.store.failure = MemoryStore::Failure::kAppend;
+  full_peer.engine->add_peer(get_time(),
+                             {start_header_peer(headers).get_node_id(), "127.0.0.1", 1});
+  advance_time(3s);
+  const auto nodes = create_line(2);
+  configure_peer(*nodes.front(), full_peer);
+  for (TestNode* node : nodes) start_node(*node);
+  const bool has_all_headers =
+      run_until([&] { return get_status(*nodes.back()).has_all_headers; }, 120s);
+  ASSERT_FALSE(nodes.back()->store.find_header(chain.back()->block_id));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_all_headers), "has_all_headers");
+}
+
 TEST_P(ReadinessTest, OutdatedInboundPeerEndsNoRestartBehindWipedPeers) {
   const auto chain = make_chain(6, {}, 300);
   publish_blocks(producer, chain);
@@ -659,6 +677,31 @@ TEST_P(ReadinessTest, ProducerChangeOrUndoEndsNoCatchUp) {
     producer.queued_control_bytes = 0;
     ASSERT_TRUE(run_until_catch_up_ends(node, 1min));
     EXPECT_GE(get_status(node).tip.height, chain.size() - 1);
+  }
+}
+
+TEST_P(ReadinessTest, CatchUpThatOutrunsADelayedLogEndsOnlyAtTheTip) {
+  const BlockPtr side_block = make_chain(1, {.key_index = 1})[0];
+  const auto chain = make_chain(100, {}, 300);
+  publish_blocks(producer, chain);
+  producer.upload_rate = 2e6;
+  for (const bool is_undo : {false, true}) {
+    TestNode& node = start_new_node();
+    publish_block(node, side_block);
+    set_rejected(node, side_block);
+    node.engine->add_peer(get_time(), {producer.get_node_id(), "127.0.0.1", 1});
+    ASSERT_TRUE(run_until_delivered(node, chain[1]));
+    ASSERT_TRUE(get_status(node).is_catching_up);
+    producer.queued_control_bytes = kMaxQueuedSyncBytes;
+    if (is_undo) {
+      set_rejected(node, side_block, false);
+    } else {
+      add_producer_key(node);
+    }
+    const bool has_ended = run_until_catch_up_ends(node, 9s);
+    producer.queued_control_bytes = 0;
+    ASSERT_TRUE(has_ended || run_until_catch_up_ends(node, 1min));
+    EXPECT_GE(get_status(node).tip.height, chain.size() - 1) << is_undo;
   }
 }
 

@@ -229,6 +229,31 @@ def test_snapshot_from_before_an_undo_keeps_blocks_with_temporary_names(node, ki
     assert_blocks_are_readable(node, block_ids)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=FileNotFoundError, reason="the file looks like an interrupted save"
+)
+def test_older_log_deletes_no_block_with_a_temporary_name(node, tmp_path):
+    copy_running_node(node, tmp_path / "backup")
+    (block_id,) = node.publish_chain(1)
+    node.stop()
+    path = node.directory / f"blocks/{block_id}.block"
+    path.rename(path.with_name("99.incoming"))  # A power loss has reverted the rename.
+    shutil.copytree(tmp_path / "backup", node.directory, dirs_exist_ok=True)
+    node.start()
+    assert path.stat().st_size > 0
+
+
+def test_recovery_before_the_start_keeps_a_block_with_a_temporary_name(node, tmp_path):
+    copy_running_node(node, tmp_path / "backup")
+    (block_id,) = node.publish_chain(1)
+    node.stop()
+    (node.directory / f"blocks/{block_id}.block").rename(node.directory / "blocks/99.incoming")
+    shutil.copytree(tmp_path / "backup", node.directory, dirs_exist_ok=True)
+    recover_storage(node)
+    node.start()
+    assert_blocks_are_readable(node, [block_id])
+
+
 @pytest.mark.parametrize("is_start_interrupted", [False, True])
 def test_restored_index_keeps_a_later_block_below_its_finalized_height(node, is_start_interrupted):
     head_id = node.publish_chain(2)[-1]
