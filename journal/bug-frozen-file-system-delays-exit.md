@@ -1,6 +1,6 @@
 # A frozen file system delays the exit (open)
 
-**Found by** an independent test of the package, as a lead.
+**Found by** an independent test of the package, as a suspicion.
 
 **Symptom.** After `fsfreeze` and SIGTERM, the node logs `shutdown timeout` and calls `_Exit`, but the process remains until the thaw. It then exits with status 0.
 

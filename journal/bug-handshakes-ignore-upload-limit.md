@@ -1,6 +1,6 @@
 # Handshakes ignore the upload limit
 
-- **Found by:** A reported lead, reproduced with a real node.
+- **Found by:** A report, reproduced with a real node.
 - **Symptom:** With `max_upload_mbps = 0.1`, a node sent 0.43 Mbit/s to 64 unreachable configured peers, and 0.03 Mbit/s to four.
 - **Cause:** `NetworkDriver` passes DTLS flights and alerts directly to the socket, so the pacer never sees them.
 - **Difficulty:** Dropping them at the limit would let forged datagrams block all handshakes, and charging

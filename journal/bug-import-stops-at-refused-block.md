@@ -1,6 +1,6 @@
 # `import` stopped at the first block that the node refused
 
-**Found.** A lead of an independent test of the operator's tools, then reproduced. An archive that began with a
+**Found.** A report of an independent test of the operator's tools, then reproduced. An archive that began with a
 pruned block, or contained a rejected side block, could not fill a gap above it.
 
 **Cause.** Any error response ended the command, although a refusal concerns one block.

@@ -1,6 +1,6 @@
 # An IPv4 newcomer learned only IPv6 addresses
 
-- **Found by:** A reported lead, reproduced with real nodes.
+- **Found by:** A report, reproduced with real nodes.
 - **Symptom:** Two IPv4 nodes had no peer 40 s after they dialled a dual-stack seed that was full of IPv6 peers.
 - **Cause:** The seed refused them, and suggested addresses regardless of their IP version.
 - **Fix:** A node prefers its only unconfigured link of an IP version. Each address list has an address of the

@@ -1,6 +1,6 @@
 # A NUL byte ended a JSON body
 
-**Found.** A lead of an independent test of the API, then reproduced. A prune whose body continued after a NUL byte
+**Found.** A report of an independent test of the API, then reproduced. A prune whose body continued after a NUL byte
 got 200, and deleted blocks.
 
 **Cause.** The JSON library takes a NUL byte for the end of its input.

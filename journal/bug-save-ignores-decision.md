@@ -1,6 +1,6 @@
 # A block was held after finality or a revocation had excluded it
 
-**Found.** A lead of one independent test of the core, reproduced by another. A block arrived on a full disk. The ledger
+**Found.** A report of one independent test of the core, reproduced by another. A block arrived on a full disk. The ledger
 then finalized a higher block, or removed the producer. Once there was space, the block was held and delivered.
 
 **Cause.** The producer set and the finalized height were checked until a save began, but not at its commit.

@@ -4,7 +4,7 @@
 
 In 0.5.0 a node learned of a block only once a peer had saved it, saved it whatever its ancestry, and deleted its header with it. Seven classes then reconstructed
 ancestry, each with its own searches and timeouts, and an echo protocol guessed whether any node still had something to send. A review traced seven known issues and
-35 fixed bugs to that. [Wire 3](wire-3.md#headers) and [format 5](storage-5.md#the-index) gave the outline, and `docs/protocol-sync.md` has the result.
+35 fixed bugs to that. [Wire 3](wire-3.md#headers) and [format 5](storage-5.md) gave the outline, and `docs/protocol-sync.md` has the result.
 
 ## Decisions
 

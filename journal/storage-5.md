@@ -1,6 +1,6 @@
 # Storage format 5
 
-`docs/storage.md` describes the result. There are no migrations between unreleased forms of this format.
+**Status: built,** with the [limits](#what-remains) below. `docs/storage.md` describes the result. There are no migrations between unreleased forms of this format.
 
 ## Problem
 
@@ -22,7 +22,7 @@ preallocated space. After a failed sync the commit log overwrites the same offse
 
 ## The pool log
 
-This part is built; [pool-log.md](pool-log.md) has the measurements.
+[pool-log.md](pool-log.md) has the measurements.
 
 A frame of `blockrelay/pool/v1` has the u64 sequence number of its first transaction, the u64 size of the pool, which bounds a restore, and a transaction list. The files form a ring without compaction. A file is
 deleted only when no reference file needs it. The log has no removals or handles, so restored transactions have no handle, and expire.

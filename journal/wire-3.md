@@ -1,7 +1,6 @@
 # Wire version 3
 
-**Status: partly built.** Versions, segments, the larger limits, the age in announcements, introductions, path validation, the header log, the notice, TCP and grants exist; the changes under
-"The stream" do not. `docs/protocol*.md` describe what is built. This page fixes the formats that several parts of the program must agree on.
+**Status: built,** except for the [options](#options-that-were-not-built) at the end. `docs/protocol*.md` describe the result. This page fixes the formats that several parts of the program must agree on.
 
 ## Problem
 
@@ -40,9 +39,7 @@ Version 3 allows 4,194,304 transactions and 1 GiB; block IDs and the header's fo
 | Pacing at the producer, and a flag to inherit subscriptions | The streams' order, and a lead of 450 ms | A relay knows the order from the headers. |
 | Urgent segments lose their priority after 5 s without a seal | Lists that yield no block are limited to 1,280 MiB per minute | A producer can spend as much on signed blocks, and a slow upload is not punished. |
 
-Still open:
-
-- **The remainder of a drafted block** is one delta, however large it is.
+Segments also [continue a draft](drafts.md#drafts-and-segments-as-one-mechanism), so a large remainder needs no delta of its size.
 
 The relays of a segment add each offered stripe's path to their statuses (flag 4), because [their offers may wait](segment-sequence.md).
 
@@ -76,11 +73,12 @@ content type 33. TCP carries the same records, each datagram after a u16 length.
 
 **Built.** Packet flag 8 announces a [grant](downlink-grants.md) after the acknowledgement. A packet's record header has [4 B instead of 13](packet-overhead.md).
 
-## The stream
+## Options that were not built
 
-None of these is built. A flag for inheriting subscriptions is not needed, because copying a predecessor's parents [gained nothing](network-schedule.md).
+A flag for inheriting subscriptions is not needed, because copying a predecessor's parents [gained nothing](network-schedule.md).
 
-- **A status names the sender's downlink rate, and may decline unrequested symbols.** Only nodes with a spare downlink would then get duplicates.
+- **A status names the sender's downlink rate, and may decline unrequested symbols.** Only nodes with a spare downlink would then get duplicates. Declining
+  [saved 2% of the bytes, and no time](slow-downlinks.md).
 - **A round's signature crosses a link once,** and hashes have 12 B. Descriptors would be about 1.3% of the bytes instead of 2.1%.
 - **An empty pool needs signatures beyond the signed rounds** to pull coded symbols from holders. An unsigned symbol may never be forwarded, and a node
-  must take such symbols from one holder per attempt, or be able to name the one that lied.
+  must take such symbols from one holder per attempt, or be able to name the one that lied. It [uses its peers' pools](pool-fetch.md) instead.

@@ -88,7 +88,7 @@ class BlockDirectory {
     PoolLogLease lease;
   };
 
-  /// Writes, syncs and renames the temporary file, or else removes it.
+  /// Writes and syncs the temporary file, or else removes it. The rename waits for its record.
   void complete_file(const std::string& temporary_path, const BlockId& block_id,
                      const std::function<void(File&)>& write_contents);
   std::string get_block_path(const BlockId& block_id) const;

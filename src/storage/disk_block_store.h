@@ -11,8 +11,8 @@ namespace blockrelay {
 /// see only durable state. Every function may throw StorageError.
 class DiskBlockStore final : public IndexReader {
  public:
-  /// Locks the directory, and completes or removes interrupted operations. Deletes no complete
-  /// block file. file_system must outlive this object.
+  /// Locks the directory, and completes or removes interrupted operations. Deletes a complete
+  /// block file only to finish a prune or rejection. file_system must outlive this object.
   explicit DiskBlockStore(const DiskStoreOptions& options,
                           FileSystem& file_system = get_posix_file_system());
 

@@ -16,7 +16,7 @@ constexpr std::uint64_t kEventPageSize = 512;
 /// The same for the pruned entries of the held log.
 constexpr std::uint64_t kMaxLogScanCount = 4'096;
 
-/// A wiped or restored index reuses sequence numbers, but with a different epoch.
+/// A wiped store or a restored commit log reuses sequence numbers, but with a different epoch.
 std::string format_event_id(std::uint64_t sequence, std::uint64_t epoch) {
   return fmt::format("{}-{:016x}", sequence, epoch);
 }
