@@ -186,7 +186,13 @@ std::size_t BlockStream::poll_data(TimePoint now, FlowClass flow_class,
     transferred_symbol_count_ += sent.symbol_count;
   if (sent.datagram_count > 0) {
     last_send_time_ = now;
-    links_by_id_.at(run.front().link_id)->sent_symbol_count += sent.symbol_count;
+    StreamLink& link = *links_by_id_.at(run.front().link_id);
+    link.sent_symbol_count += sent.symbol_count;
+    // A series outlasts any link's credit. A root of many stripes would then wait behind the other
+    // roots' surplus symbols, and time out (journal/capacity.md).
+    run.front().is_share_exempt = state_.is_producer && state_.segment &&
+                                  state_.segment->series_height &&
+                                  std::popcount(link.offered) <= kFairStripeCount;
   }
   counters_.sent_symbol_count += sent.symbol_count;
   counters_.uplink_queue_time += sent.queue_time;

@@ -8,7 +8,8 @@ namespace blockrelay {
 
 /// A link's share is 1 / (subnet count * links in its subnet). Three budgets follow from it:
 /// - Uplink time, for packets of every kind. A link that has exhausted it sends only when no other
-///   link can, so unused shares are divided in the same proportions.
+///   link can, so unused shares are divided in the same proportions. The exception is
+///   OutgoingDatagram::is_share_exempt.
 /// - Priority: a part of that time. Beyond it the link is demoted: its control messages, urgent
 ///   datagrams and acknowledgements wait like bulk messages. Rationale: a peer can provoke all
 ///   three.

@@ -111,6 +111,7 @@ std::optional<SendScheduler::RunClass> SendScheduler::add_data_run(const LinkSet
   const auto run = poll_datagrams(is_bulk_due ? DatagramClass::kBlockData : DatagramClass::kData,
                                   links, get_run_length(links));
   if (run.empty()) return std::nullopt;
+  is_run_share_exempt_ = std::exchange(run.front().is_share_exempt, false);
   for (OutgoingDatagram& datagram : run) add_datagram_packet(datagram);
   append_datagrams(DatagramClass::kTrailing);
   return is_bulk_due ? RunClass::kBlockData : RunClass::kData;
@@ -200,7 +201,8 @@ void SendScheduler::finish_run(RunClass run_class) {
   const std::int64_t wire_bytes = std::exchange(run_bytes_, 0);
   if (run_class != RunClass::kTrain) {
     const Duration duration = from_seconds(wire_bytes / congestion_.get_pacing_rate());
-    shares_.charge_output(now_, link_id, duration, run_class == RunClass::kPriority);
+    if (!std::exchange(is_run_share_exempt_, false))
+      shares_.charge_output(now_, link_id, duration, run_class == RunClass::kPriority);
     const bool is_data = run_class == RunClass::kData || run_class == RunClass::kBlockData;
     data_credit_bytes_ += (is_data ? -1 : kDataBytesPerOtherByte) * wire_bytes;
     const std::int64_t max_run_bytes = kMaxRunLength * kMaxWireBytes;

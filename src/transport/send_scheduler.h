@@ -92,6 +92,7 @@ class SendScheduler {
   PacketBatch* batch_ = nullptr;
   OutgoingPacket* open_packet_ = nullptr;
   std::size_t run_bytes_ = 0;
+  bool is_run_share_exempt_ = false;
   /// Empty between runs.
   std::array<OutgoingDatagram, kMaxRunLength> datagrams_;
 };

@@ -38,6 +38,9 @@ struct OutgoingDatagram {
   std::uint64_t tag = 0;
   Bytes head;
   SharedBytes tail;
+  /// Set in the first datagram of a data run whose receiver the node itself has chosen. The run is
+  /// not charged to that link's fair share.
+  bool is_share_exempt = false;
 };
 
 /// With kInboundTcp the peer has dialled, so it is usually the one that lacks UDP.

@@ -82,6 +82,17 @@ TEST(FairShares, ManyLinksOfOneSubnetGetOneShare) {
   EXPECT_NEAR(result.peer_mbps[2], 5.0 / 8, 0.1);
 }
 
+TEST(FairShares, ExemptRunsAreNotChargedToTheirLink) {
+  // Link 2 has an eighth of link 0's share, and the sender selects the writable links in turn.
+  StarNetwork network({.uplink_mbps = 10, .subnet_ids = {1, 2}});
+  network.get_sender().share_exempt_links.set(2);
+  const LinkSet links = network.get_all_links().reset(1);
+  network.send_continuously(links, 8s);
+  const TransferResult result = network.send_continuously(links, 4s);
+  EXPECT_GT(result.peer_mbps[2], 0.9 * result.peer_mbps[0]);
+  EXPECT_NEAR(result.peer_mbps[3], result.peer_mbps[0] / 8, 0.1);
+}
+
 TEST(FairShares, DiscardsOnlyTheFloodingPeersInput) {
   StarNetwork network({.rtts = {2ms, 2ms, 2ms, 2ms}});
   network.advance_time(2s);

@@ -42,6 +42,7 @@ std::size_t TestEndpoint::poll_datagrams(TimePoint now, DatagramClass datagram_c
     WireWriter(datagram.head).write_integer(datagram.tag);
     datagram.tail.bytes = ByteSpan(kTail).first(is_data ? kTail.size() : 100);
   }
+  run.front().is_share_exempt = is_data && share_exempt_links[previous_link_id_];
   return run.size();
 }
 

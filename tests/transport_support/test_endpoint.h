@@ -26,6 +26,8 @@ class TestEndpoint final : public TransportListener {
   std::unique_ptr<Transport> transport;
   /// Runs go to these links in turn. Data datagrams have the maximum size, urgent ones 108 B.
   LinkSet target_links;
+  /// The data runs to these links have OutgoingDatagram::is_share_exempt.
+  LinkSet share_exempt_links;
   std::size_t unsent_data_count = 0;
   std::size_t unsent_urgent_count = 0;
   /// The target links that some request for data datagrams did not offer.
