@@ -92,11 +92,40 @@ publish window paused, and took 3,822 for the burst.
 
 Blocks below 256 symbols form no series. In random seed 13024 they gained 2.3 s from one. That run ends 15 s after its last publish call, so a node that was catching up through 2.8 Mbit/s then missed its end.
 
+## A long series and the fair shares
+
+**Problem.** `overload/sustained.toml` (160 MB/s) held a t95 of 1.1 to 1.4 s for 50 to 70 blocks, and then rose to as much as 10.8 s. The rules for slow roots were the suspect.
+
+**Cause.** Traces of four seeds recorded the producer's sends, roots and timeouts. In each, the drift followed a timeout of a correct, fast root with three or four stripes.
+
+1. With eight links, a root of four stripes gets twice its `FairShares` share. Its credit of 4 s therefore ends some seconds into a series.
+2. Such a link sends only when no other can, and the producer always has surplus symbols for the other roots. The root got about half of its stripes' rate, and no path limit was active.
+3. The producer took the late stripes for withheld, and avoided the root for 4 s. It also sent that root's stripes of the next blocks last, which caused further timeouts.
+4. The remaining roots got more stripes and spent their credit sooner, until two had all 16.
+
+The rules for slow roots give fast peers more stripes, and so probably only hasten the first step. The table has the median and the worst t95 of 100 blocks.
+
+| Option | Seed 911 | Seed 912 | Seed 922 |
+| --- | --- | --- | --- |
+| Before | 1,250; 5,583 | 1,296; 4,560 | 1,495; 9,244 |
+| A timeout is revoked once the stripe is confirmed (not kept) | 1,250; 1,758 | 1,309; 2,704 | 1,495; 7,459 |
+| **A series' symbols for its roots are not charged** (chosen) | 1,179; 1,359 | 1,081; 1,226 | 1,152; 1,309 |
+
+A peer cannot request this exemption: relays charge their subscribers as before, and so does the producer beyond 11 stripes. Renewing all credits with each block was not built, because it would never restrain a greedy peer.
+
+| Rate | Fresh seeds | Median; worst t95 of 100 blocks |
+| --- | --- | --- |
+| 128 MB/s | 934, 936 | 662; 759 and **1,718; 5,039** |
+| 145 MB/s | 933, 935 | 903; 1,097 and 943; 1,075 |
+| 160 MB/s | 931, 932 | 1,069; 1,313 and 1,010; 1,271 |
+
+All these runs have 48 nodes and no faults. Before the change, 145 MB/s had worst blocks of 1,544 and 1,577 (seeds 921 and 922), and a burst of 100 took 22.9 s (seed 913, not repeated).
+
 ## What stands in the way
 
-- **A long series is not stable at 160 MB/s.** `overload/sustained.toml`, with 100 blocks and seeds that tuned nothing, stays at 1.1 to 1.4 s for 50 to 70 blocks. Seed 911 then rises to 2.2 s, and seed 912 to
-  **10.8 s** (median 1.5). Before the rules for slow roots, seed 912 reached 3.1 s, and 9.4 s (median 3.6) without a series. In the trace of the 3.1 s, the producer first sends the needed symbols late, and then
-  gives all stripes to three to five roots. Ignoring the roots' earlier failures changed nothing in the 10.8 s. The burst of 100 takes 22.9 s (seed 913).
+- **128 MB/s is not always sustained.** With seed 936, no series starts: the load is at the start's threshold, which counts only the need. The single streams take 1.5 times the need,
+  which fills the producer's uplink, and t95 rises from 0.7 to 5.0 s. The first 67 blocks are identical without the exemption above. The start should probably count the bytes that the producer really sends.
+- **A false timeout of a root** still lasts 4 s, because only a symbol from that peer ends it, and a producer receives none. The segments of one list are still charged to their roots.
 - **A later competitor** takes 4,945 beside a first block of 3,028 (`capacity-faults.toml`, 250 nodes, seed 914), because it requests nothing until that block has arrived.
 - **Uneven misses** of a segmented block still all come from the producer.
 - **The producer** needs 2.0 s for the first copy, and the last segment 0.6 s more on 2,000 nodes. Uplinks reach 90% only after a second.
