@@ -123,8 +123,7 @@ All these runs have 48 nodes and no faults. Before the change, 145 MB/s had wors
 
 ## What stands in the way
 
-- **128 MB/s is not always sustained.** With seed 936, no series starts: the load is at the start's threshold, which counts only the need. The single streams take 1.5 times the need,
-  which fills the producer's uplink, and t95 rises from 0.7 to 5.0 s. The first 67 blocks are identical without the exemption above. The start should probably count the bytes that the producer really sends.
+- **128 MB/s is not always sustained.** With seed 936, [no series starts](bug-chain-below-series-threshold.md). Its first 67 blocks are identical without the exemption above.
 - **A false timeout of a root** still lasts 4 s, because only a symbol from that peer ends it, and a producer receives none. The segments of one list are still charged to their roots.
 - **A later competitor** takes 4,945 beside a first block of 3,028 (`capacity-faults.toml`, 250 nodes, seed 914), because it requests nothing until that block has arrived.
 - **Uneven misses** of a segmented block still all come from the producer.

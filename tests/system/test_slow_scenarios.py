@@ -32,3 +32,9 @@ def test_t95_is_within_three_seconds(tmp_path, name):
 def test_peers_of_a_slow_sole_holder_recover_at_a_third_of_its_rate(tmp_path):
     [fault] = simulate_scenario("slow-sole-holder", tmp_path)["faults"]
     assert fault["catch_up_rate_percent"] >= 33
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no series starts at this load")
+def test_chain_below_the_series_threshold_builds_no_backlog(tmp_path):
+    blocks = simulate_scenario("chain-below-series-threshold", tmp_path)["blocks"]
+    assert max(block["t95_ms"] for block in blocks) <= 3000
