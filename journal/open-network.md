@@ -5,7 +5,7 @@
 Every earlier figure used a configured graph of reachable nodes. In other networks, 50 to 90% of the nodes accept no inbound packet. With 10 of 60
 processes reachable, 17 had no peer and got no block. With 8,000 peer managers, the seed's refusals collapsed.
 
-Two tools measure this. `scenarios/open-network.toml` simulates whole nodes, at about 10 minutes of CPU time for 1,000; 8,000 whole nodes were not run.
+Two tools measure this. `scenarios/open-network.toml` simulates whole nodes, at about 10 minutes of CPU time for 1,000; [full-size.md](full-size.md) has 8,000.
 `peers_bench --benchmark_filter=behind_nats` runs only the peer managers, all started at once, with 16% of the NATs symmetric. Every row below has one seed.
 
 ## Starting figures and results: 1,000 whole nodes, 32 MB, 1% churn per minute

@@ -48,9 +48,9 @@ The results have the usual hashing cost, and so a lead of only 57 ms, or 25 ms o
 Processes confirmed the mechanism, but no gain. On 12 of them at scale 2 and without trees, the lead was only 16 ms, after which a node had 3.5 parents. In three alternating runs of four blocks,
 the median t95 was 610, 594 and 543 ms without it and 623, 633 and 538 with it, and the worst 698, 696 and 614 against 688, 655 and 551.
 
-**96 separate machines showed no clear gain either.** In one run of seed 4302, four blocks took 988, 944, 934 and 956 ms with it, and 938, 930, 930 and 1,016 without; 4f79836 took 1,055, 1,112, 985
+**A first run on 96 separate machines showed no clear gain either.** In that run of seed 4302, four blocks took 988, 944, 934 and 956 ms with it, and 938, 930, 930 and 1,016 without; 4f79836 took 1,055, 1,112, 985
 and 1,069. The manifest came earlier, at 484 to 547 ms, but the match followed 83 to 126 ms later, and the last symbol 60 to 290 ms after that. Four blocks cannot resolve the simulated 25 ms.
-If more runs show neither time nor bytes saved, the mechanism should be removed.
+**Twenty paired blocks did,** in four alternating runs of seeds 4311 and 4312: the mean t95 fell from 909 to 879 ms (-30 ± 9), and the slow nodes' bytes from 1.42 to 1.37 times their need.
 
 A block that the ledger has signed is not preannounced. Its header would have to leave in a request that can still be refused, after which the ledger may sign another block of that height.
 Such a ledger can give notice. Handles get none either, because the block's size is unknown.
