@@ -112,7 +112,7 @@ Seed 4212 at 7340d67. Cells are the ms at which half / 90% / all of the nodes ha
 | Received / needed bytes at 50 Mbit/s, until enough | 1.51 | 1.38 | 1.26 |
 | Last tenth: nodes with 50 Mbit/s | 6 of 9 | 9 of 9 | 9 of 9 |
 
-## What stands in the way now
+## What stood in the way at 7340d67
 
 1. **The 50 Mbit/s downlinks decide a large block.** It is held 0.1 s after its last symbol. At 1.38 times the need, the bytes alone take 4.7 s, so those lines are idle for about a
    sixth of the time. A slow producer is usually faster than a fast one, and the slow nodes then receive less surplus.
@@ -125,3 +125,44 @@ Do the pacing beside gossip, the fuller slow downlinks and the cheaper stages ga
 Four further machines check that a real power loss during the commit log's use and its migration loses no held block or decision.
 
 A last set of machines answers whether the [preannouncement](serial-stages.md) gains, and alternates the final code with 0.5.0.
+
+t95 in seconds. Rows compare only within a set of machines; the second set was faster for both versions.
+
+| Set | Code, and seeds | 33 MB, median | 130 MB | 326 MB |
+| --- | --- | --- | --- | --- |
+| 1 | 4f79836; 4301, 4302 | 0.99; 1.06 | 2.8, 2.8; 2.8, 2.8 | 5.5, 6.1; 5.4, 6.3 |
+| 1 | 8058d4a: pacing, full downlinks, scattered blocks; the same, alternating | 0.92; 0.93 | 2.6, 2.8; **3.1**, 2.7 | 5.6, 5.1; 5.2, 5.1 |
+| 1 | Also 80 MiB reserved for a producer's list, the preannouncement and fewer late bytes; 4302 | 0.95 | 2.4, 2.4 | 5.1, 5.2 |
+| 2 | 0.5.0; 4321 to 4323 | 1.09 | 5.4, 5.2; 4.9, 4.7; 5.1, 4.7 | 13.5, 19.9; 11.4, 9.9; 11.5, 11.8 |
+| 2 | 21df06d; the same, alternating | **0.86** | **2.3, 2.3; 2.3, 2.3; 2.3, 2.2** | **5.0, 4.9; 4.9, 4.9; 4.9, 4.9** |
+
+Every copy had the right bytes, but four nodes of 0.5.0 lacked one block after 20 s. The second row shows a regression that one host hid: receivers no longer reserved a whole list,
+so a producer took its page faults during the upload, and its first header left after up to 244 ms instead of 88.
+
+The first eight power losses lost nothing, but three checks failed on a block file whose commit had been cut off. Files are now renamed after their commit, and twelve further power losses
+passed, two of them on directories of 0.5.0. None hit the migration itself, which only simulated disks cover.
+
+Seed 4321 at 21df06d. Cells are the ms at which half / 90% / all of the nodes had finished, and the middle rows of the large blocks are those of the last segment.
+
+| | 33 MB, producer with 100 Mbit/s | 130 MB, 100 Mbit/s | 326 MB, 150 Mbit/s |
+| --- | --- | --- | --- |
+| t95; limit | 866; 476 | 2,292; 1,489 | 4,868; 3,525 |
+| The first node has a header | 99 | 75 | 45 |
+| Header | 217 / 259 / 343 | 204 / 243 / 290 | 169 / 205 / 244 |
+| Manifest | 494 / 565 / 766 | 1,550 / 2,104 / 2,316 | 2,816 / 4,679 / 4,931 |
+| Matched | 544 / 633 / 810 | 1,588 / 2,125 / 2,324 | 2,870 / 4,698 / 4,958 |
+| Enough symbols | 715 / 794 / 888 | 1,601 / 2,197 / 2,324 | 2,939 / 4,755 / 5,093 |
+| Verified | 738 / 832 / 900 | 1,654 / 2,201 / 2,340 | 3,000 / 4,781 / 5,115 |
+| Held | 758 / 855 / 909 | 1,676 / 2,223 / 2,373 | 3,024 / 4,791 / 5,160 |
+| Until the 90%, per second: computing; waiting for a core | 0.17; 0.54 | 0.26; 0.82 | 0.33; 1.29 |
+| Uplink; downlink; disk | 0.34; 0.34; 0.01 | 0.41; 0.51; 0.01 | 0.52; 0.65; 0.01 |
+| Received / needed bytes at 50 Mbit/s, until enough | 1.39 | 1.31 | 1.26 |
+| Last tenth: nodes with 50 Mbit/s | 6 of 9 | 9 of 9 | 9 of 9 |
+
+## What stands in the way now
+
+1. **A large block fills the 50 Mbit/s downlinks.** At 1.26 times the need, the bytes of 326 MB take 4.3 of its 4.9 s. Headers, descriptors and control alone make
+   [1.21](slow-downlinks.md), so only a smaller manifest or less overhead per packet can gain much.
+2. **At 33 MB, the producer works for 100 ms before the header,** which counts in full, and a symbol's path is longer than the shortest one. [serial-stages.md](serial-stages.md) has the bounds.
+3. **The hop delay's p99 is the repair of a lost descriptor or announcement,** for which 1.1 to 1.5% of the symbols wait about 200 ms. Sending descriptors twice cost 15 ms of simulated t95.
+   The other symbols' p99 of 12 to 60 ms is unexplained.
