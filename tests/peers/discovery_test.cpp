@@ -149,7 +149,7 @@ TEST(Discovery, RestartedNodesFindCorrectPeersAlthoughARelayingPartyFillsEverySl
   EXPECT_GE(mesh.get_peer_counts()[110 / 10], 10);
 }
 
-/// Expected to fail: README.md lists this under "Known issues".
+/// Expected to fail: see docs/known-issues.md.
 TEST(Discovery, KeepsCorrectMajoritiesAgainstSparseIdentitiesThatRelayCorrectly) {
   DiscoveryMesh mesh({.node_count = 110,
                       .first_ip_address = 0x20000001,

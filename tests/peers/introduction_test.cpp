@@ -150,7 +150,7 @@ TEST(Introductions, ANewcomerBehindANatSoonHasEightPeers) {
   }
 }
 
-/// Expected to fail: README.md lists this under "Known issues".
+/// Expected to fail: see docs/known-issues.md.
 TEST(Introductions, ASmallNetworkOfUnfilteredNatsGivesItsNodesEightPeers) {
   DiscoveryMesh mesh({.node_count = 40,
                       .first_ip_address = 0x20000001,
