@@ -14,8 +14,7 @@ from node_process import BIN_DIRECTORY, LISTEN_HOST, REPOSITORY, TIMEOUT_S
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="a negative niceness requires root")
 
 
-@pytest.mark.parametrize("publish_options", [[], ["--handles"]])
-def test_reports_the_phases_of_each_block(tmp_path, publish_options):
+def measure_blocks(tmp_path, run_options, observation_s=2):
     tool = [sys.executable, REPOSITORY / "tools/measure_machines.py"]
     plan_options = ["--plan-directory", tmp_path / "plan"]
     options = [*plan_options, "--bin-directory", BIN_DIRECTORY]
@@ -23,9 +22,9 @@ def test_reports_the_phases_of_each_block(tmp_path, publish_options):
 
     _, second_byte, low_bytes = LISTEN_HOST.split(".", 2)
     hosts = [f"127.{int(second_byte) + 64 * step}.{low_bytes}" for step in range(3)]
-    options += [f"--hosts={','.join(hosts)}", "--interface=lo", "--mbps=100", *publish_options]
-    options += [f"--data-directory={tmp_path}", "--blocks=2:5000:2:2", "--busy-thread-count=1"]
-    options += [f"--start-time={time.time() + 8}"]
+    options += [f"--hosts={','.join(hosts)}", "--interface=lo", "--mbps=100", *run_options]
+    options += [f"--data-directory={tmp_path}", f"--blocks=2:5000:2:{observation_s}"]
+    options += [f"--start-time={time.time() + 8}", "--busy-thread-count=1"]
     result_paths = [tmp_path / f"{host}.json.gz" for host in hosts]
     with contextlib.ExitStack() as cleanup:
         processes = []
@@ -37,9 +36,26 @@ def test_reports_the_phases_of_each_block(tmp_path, publish_options):
         assert [process.wait(TIMEOUT_S) for process in processes] == [0, 0, 0]
 
     command = [*tool, "report", *plan_options, "--site-rtt-ms=20", *result_paths]
-    first, second = json.loads(subprocess.check_output(command))["blocks"]
+    return json.loads(subprocess.check_output(command))["blocks"]
+
+
+@pytest.mark.parametrize("publish_options", [[], ["--handles"]])
+def test_reports_the_phases_of_each_block(tmp_path, publish_options):
+    first, second = measure_blocks(tmp_path, publish_options)
     for block in first, second:
         assert block["correct_count"] == 3
         assert 0 < block["first_header_ms"] < block["t95_ms"] == block["phases_ms"]["held"][-1]
         # 10 ms of delay, and about 71 kB of IDs and misses at 100 Mbit/s
         assert block["limit_ms"] == pytest.approx(15.7, abs=1)
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_reports_the_recovery_of_a_faulty_machine_apart_from_t95(tmp_path, fault):
+    options = [f"--fault={fault}", "--fault-percent=33", "--producer-indexes=1"]
+    options += ["--fault-offset-s=-0.5", "--fault-duration-s=3.5"]
+    first, second = measure_blocks(tmp_path, options, observation_s=12)
+    for block in first, second:
+        assert block["correct_count"] == 3
+        assert block["t95_ms"] < 3000
+        (recovery_ms,) = block["recovery_ms"]
+        assert 0 < recovery_ms < 9000

@@ -45,7 +45,8 @@ def parse_arguments(description: str) -> argparse.Namespace:
     add_option("--listen-host", default="0.0.0.0")
     add_option("--port", type=int, default=7400, help="the first of two UDP ports")
     add_option("--interface", required=True, help="leads to the other machines")
-    add_option("--mbps", type=float, required=True, help="this machine's line, for the report")
+    add_option("--mbps", type=float, required=True, help="this machine's uplink, for the report")
+    add_option("--downlink-mbps", type=float, help="if it differs from --mbps")
     add_option("--site-index", type=int, default=0, help="on a ring of sites, for the report")
     add_option("--data-directory", type=Path, required=True, help="on the disk to measure")
     add_option("--output", type=Path, required=True, help="receives compressed JSON")
@@ -59,6 +60,11 @@ def parse_arguments(description: str) -> argparse.Namespace:
     add_option("--miss-percent", type=float, default=5)
     add_option("--busy-thread-count", type=int, default=0, help="at most one on each core")
     add_option("--handles", action="store_true", help="fill the pools and publish by handles")
+    add_option("--producer-indexes", type=int, nargs="+", help="default: every machine")
+    add_option("--fault", choices=("kill", "pause"), default="kill")
+    add_option("--fault-percent", type=float, default=0, help="of the machines, for each block")
+    add_option("--fault-offset-s", type=float, default=0.4, help="after the publish call")
+    add_option("--fault-duration-s", type=float, default=3)
     report.add_argument(
         "--site-rtt-ms",
         type=float,

@@ -5,22 +5,19 @@ import contextlib
 import hashlib
 import os
 import random
-import shutil
-import socket
-import subprocess
-import tempfile
+import signal
 import threading
 import time
 from dataclasses import dataclass
-from pathlib import Path
 from typing import Any
 
-from local_node import LocalNode, wait_until
+from local_node import wait_until
 from pair_benchmark.machine import occupy_core
 from pair_benchmark.measured_node import TIMEOUT_S, MeasuredNode, get_percentile, parse_histogram
 from shaped_links.clock import measure_clock_offset, serve_clock
 from shaped_links.host import record_held_times
 
+from .node_process import NodeProcess
 from .plan import Plan
 from .sampler import ResourceSampler
 from .workload import create_block_requests, create_unrelated_list
@@ -39,36 +36,20 @@ class ScheduledBlock:
     observation_s: float
 
 
-def start_node(
-    plan: Plan, options: argparse.Namespace, cleanup: contextlib.ExitStack
-) -> MeasuredNode:
-    directory = Path(cleanup.enter_context(tempfile.TemporaryDirectory(dir=options.data_directory)))
-    shutil.copytree(options.plan_directory / str(options.index), directory, dirs_exist_ok=True)
-    for path in filter(Path.is_file, directory.rglob("*")):
-        path.chmod(0o600)
-    command = [options.bin_directory / "blockrelay", "run", "--data-dir", directory / "node"]
-    command += ["--listen", f"{options.listen_host}:{options.port}", "--api-listen", "127.0.0.1:0"]
-    command += ["--producer-key", directory / "producer.key", "--no-discovery"]
-    command += [f"--producer={key}" for key in plan.producer_keys]
-    for peer in plan.peer_indexes[options.index]:
-        if peer > options.index:
-            address = socket.gethostbyname(options.hosts[peer])
-            command += ["--peer", f"{plan.node_ids[peer]}@{address}:{options.port}"]
-    process = cleanup.enter_context(subprocess.Popen([*command, "--log-level", "warning"]))
-    cleanup.callback(process.kill)
-    node = LocalNode(directory / "node", process)
-    wait_until(node.has_started, "the node has started", TIMEOUT_S)
-    return MeasuredNode(node)
-
-
 class MachineRun:
     """Times are those of the first machine's clock."""
 
-    def __init__(self, node: MeasuredNode, options: argparse.Namespace) -> None:
-        self._node = node
+    def __init__(
+        self, process: NodeProcess, node: MeasuredNode, options: argparse.Namespace
+    ) -> None:
+        self._process = process
         self._options = options
         self._clock_offset_s = measure_clock_offset(options.hosts[0], options.port + 1)
-        self._sampler = ResourceSampler(node.local_node.process.pid, options.interface)
+        self._observe_node(node)
+
+    def _observe_node(self, node: MeasuredNode) -> None:
+        self.node = node
+        self._sampler = ResourceSampler(node.local_node.process.pid, self._options.interface)
         self._held_times: dict[int, float] = {}
         self._start_thread(record_held_times, node.client, self._held_times)
 
@@ -91,9 +72,30 @@ class MachineRun:
             samples.append({"time": self._get_time(), **self._sampler.read_sample()})
             time.sleep(SAMPLE_INTERVAL_S)
 
+    def _select_nodes(self, height: int) -> tuple[int, list[int]]:
+        """Returns the indexes of the producer and of the nodes that get the fault."""
+        options = self._options
+        generator = random.Random(f"{options.seed} producer {height}")
+        indexes = range(len(options.hosts))
+        producer = generator.choice(options.producer_indexes or indexes)
+        receivers = [index for index in indexes if index != producer]
+        faulty_count = round(len(indexes) * options.fault_percent / 100)
+        return producer, generator.sample(receivers, faulty_count)
+
+    def _inject_fault(self, start_time: float) -> None:
+        process, is_kill = self.node.local_node.process, self._options.fault == "kill"
+        self._sleep_until(start_time)
+        process.send_signal(signal.SIGKILL if is_kill else signal.SIGSTOP)
+        self._sleep_until(start_time + self._options.fault_duration_s)
+        if is_kill:
+            process.wait()
+            self._observe_node(self._process.start())
+        else:
+            process.send_signal(signal.SIGCONT)
+
     def run_block(self, height: int, block: ScheduledBlock, publish_time: float) -> dict[str, Any]:
-        options, node = self._options, self._node
-        producer = random.Random(f"{options.seed} producer {height}").randrange(len(options.hosts))
+        options, node = self._options, self.node
+        producer, faulty_indexes = self._select_nodes(height)
         requests = create_block_requests(
             seed=options.seed,
             height=height,
@@ -121,30 +123,43 @@ class MachineRun:
             for core in sorted(os.sched_getaffinity(0))[: options.busy_thread_count]:
                 cleanup.enter_context(occupy_core(core))
             end_time = publish_time + block.observation_s
-            sampling_thread = self._start_thread(self._sample_until, end_time, result["samples"])
+            if options.index in faulty_indexes:
+                fault_time = publish_time + options.fault_offset_s
+                self._inject_fault(fault_time)
+                result["fault_end_time"] = fault_time + options.fault_duration_s
+            else:
+                cleanup.callback(
+                    self._start_thread(self._sample_until, end_time, result["samples"]).join
+                )
             self._sleep_until(publish_time)
             if producer == options.index:
                 result["publish_time"] = self._get_time()
                 node.send_request("POST", target, requests.publish_body)
                 result |= {"list_sha256": requests.list_sha256, "list_bytes": requests.list_bytes}
-            sampling_thread.join()
-        return result | {"peak_memory_mb": node.read_memory_mb("VmHWM")}
+            self._sleep_until(end_time)
+        result["peak_memory_mb"] = self.node.read_memory_mb("VmHWM")
+        return result | {"stage_times": self.read_stage_times(height)}
 
-    def add_outcomes(self, results: list[dict[str, Any]]) -> None:
-        """Adds each held block's time, stage times and digest to its element of results."""
+    def read_stage_times(self, height: int) -> dict[str, float]:
+        """Returns no stage if the block is not held."""
+        if height not in self._held_times:
+            return {}
+        stage_times = {"held": self._held_times[height] + self._clock_offset_s}
         monotonic_offset_s = self._get_time() - time.monotonic()
-        for summary in self._node.client.get_diagnostics()["blocks"]:
-            result = results[summary["height"] - 1]
-            header_time = summary["started_at_monotonic_ms"] / 1e3 + monotonic_offset_s
-            stage_ms = {"header": 0, **summary["stage_ms"]}
-            result["stage_times"] = {name: header_time + ms / 1e3 for name, ms in stage_ms.items()}
-            result["stage_times"]["held"] = (
-                self._held_times[summary["height"]] + self._clock_offset_s
-            )
-            target = f"/v1/blocks/{summary['block_id']}/transactions"
-            result["read_sha256"] = hashlib.sha256(
-                self._node.send_request("GET", target)
-            ).hexdigest()
+        for summary in self.node.client.get_diagnostics()["blocks"]:
+            if summary["height"] == height:
+                header_time = summary["started_at_monotonic_ms"] / 1e3 + monotonic_offset_s
+                for name, ms in {"header": 0, **summary["stage_ms"]}.items():
+                    stage_times.setdefault(name, header_time + ms / 1e3)
+        return stage_times
+
+    def hash_block(self, height: int) -> str | None:
+        """Returns the SHA-256 of the transaction list, or None if the block was not held."""
+        if height not in self._held_times:
+            return None
+        (block,) = self.node.client.list_blocks(height)
+        body = self.node.send_request("GET", f"/v1/blocks/{block['block_id']}/transactions")
+        return hashlib.sha256(body).hexdigest()
 
 
 def split_hop_delay(diagnostics: dict[str, Any]) -> dict[str, float]:
@@ -165,7 +180,8 @@ def run_machine(plan: Plan, options: argparse.Namespace) -> dict[str, Any]:
     if options.index == 0:
         serve_clock(options.listen_host, options.port + 1)
     with contextlib.ExitStack() as cleanup:
-        node = start_node(plan, options, cleanup)
+        process = NodeProcess(plan, options, cleanup)
+        node = process.start()
         peer_count = len(plan.peer_indexes[options.index])
         wait_until(
             lambda: node.client.get_status()["peer_count"] == peer_count,
@@ -173,18 +189,21 @@ def run_machine(plan: Plan, options: argparse.Namespace) -> dict[str, Any]:
             TIMEOUT_S,
         )
         node.send_request("POST", "/v1/transactions", create_unrelated_list(options.seed))
-        run = MachineRun(node, options)
+        run = MachineRun(process, node, options)
         results, publish_time = [], options.start_time
         for height, block in enumerate(options.blocks, 1):
             publish_time += block.fill_s
             results.append(run.run_block(height, block, publish_time))
             publish_time += block.observation_s
-        diagnostics = node.client.get_diagnostics()
-        run.add_outcomes(results)
+        diagnostics = run.node.client.get_diagnostics()
+        for height, result in enumerate(results, 1):
+            result["stage_times"] = result["stage_times"] or run.read_stage_times(height)
+            result["read_sha256"] = run.hash_block(height)
     return {
         "index": options.index,
         "site_index": options.site_index,
         "mbps": options.mbps,
+        "downlink_mbps": options.downlink_mbps or options.mbps,
         "hop_delay_p99_ms": diagnostics["hop_delay"]["p99_ms"],
         "hop_delay_parts": split_hop_delay(diagnostics),
         "simd_kernel": diagnostics["simd_kernel"],

@@ -1,4 +1,7 @@
-"""Merges the machines' results into each block's table of where the time went."""
+"""Merges the machines' results into each block's table of where the time went.
+
+A machine with a fault counts only in correct_count, and in recovery_ms, from the fault's end.
+"""
 
 import heapq
 import math
@@ -46,11 +49,12 @@ class NodeBlock:
 
     index: int
     mbps: float
+    downlink_mbps: float
     result: Result
     publish_time: float
 
     def get_stage_ms(self, name: str) -> float:
-        stage_time: float = self.result.get("stage_times", {}).get(name, math.inf)
+        stage_time: float = self.result["stage_times"].get(name, math.inf)
         return 1e3 * (stage_time - self.publish_time)
 
     def get_needed_bytes(self) -> float:
@@ -77,7 +81,7 @@ class NodeBlock:
             "computing": growth["running_s"],
             "waiting for a core": growth["runnable_s"],
             "uplink": growth["sent_bytes"] * 8e-6 / self.mbps,
-            "downlink": growth["received_bytes"] * 8e-6 / self.mbps,
+            "downlink": growth["received_bytes"] * 8e-6 / self.downlink_mbps,
             "disk": max(disk_times_s, default=0),
         }
         return {name: value / (growth["time"] or math.nan) for name, value in busy_times_s.items()}
@@ -113,15 +117,18 @@ def report_block(
 ) -> Result:
     results = [machine["blocks"][block_index] for machine in machines]
     source = next(index for index, result in enumerate(results) if "publish_time" in result)
+    publish_time = results[source]["publish_time"]
     nodes = [
-        NodeBlock(index, machines[index]["mbps"], result, results[source]["publish_time"])
-        for index, result in enumerate(results)
+        NodeBlock(index, machine["mbps"], machine["downlink_mbps"], result, publish_time)
+        for index, (machine, result) in enumerate(zip(machines, results, strict=True))
     ]
-    producer, receivers = nodes[source], nodes[:source] + nodes[source + 1 :]
+    producer = nodes[source]
+    faulty_nodes = [node for node in nodes if "fault_end_time" in node.result]
+    receivers = [node for node in nodes if node is not producer and node not in faulty_nodes]
     delays_ms = compute_path_delays_ms(plan, machines, site_rtts_ms, source)
     max_mbps = min(producer.mbps, statistics.fmean(node.mbps for node in nodes))
     limits_ms = [
-        delays_ms[node.index] + node.get_needed_bytes() * 8e-3 / min(node.mbps, max_mbps)
+        delays_ms[node.index] + node.get_needed_bytes() * 8e-3 / min(node.downlink_mbps, max_mbps)
         for node in receivers
     ]
     held_ms = [node.get_stage_ms("held") for node in receivers]
@@ -135,7 +142,11 @@ def report_block(
         "t95_ms": get_percentile(held_ms, 95),
         "limit_ms": get_percentile(limits_ms, 95),
         "correct_count": sum(
-            result.get("read_sha256") == producer.result["list_sha256"] for result in results
+            result["read_sha256"] == producer.result["list_sha256"] for result in results
+        ),
+        "recovery_ms": sorted(
+            node.get_stage_ms("held") - 1e3 * (node.result["fault_end_time"] - publish_time)
+            for node in faulty_nodes
         ),
         "late_pool_count": sum(result["is_late"] for result in results),
         "fetch_count": sum(math.isfinite(node.get_stage_ms("fetch_started")) for node in receivers),
