@@ -720,7 +720,7 @@ components:
         missing_block_count:
           {$ref: "#/components/schemas/Unsigned", description: Known from peers and not yet held.}
         delayed_block_count:
-          {$ref: "#/components/schemas/Unsigned", description: Their producer exceeds its disk rate.}
+          {$ref: "#/components/schemas/Unsigned", description: Their producer exceeds its storage rate limit.}
         draft_count: {$ref: "#/components/schemas/Unsigned"}
         draft_bytes: {$ref: "#/components/schemas/Unsigned"}
         stored_bytes: {$ref: "#/components/schemas/Unsigned"}

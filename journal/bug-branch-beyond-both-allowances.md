@@ -14,4 +14,4 @@ receives exactly the same messages, so the same run shows unbounded growth. The 
 **Fix.** None is possible within a bound on disk growth: any rule that stores every such branch at once lets two producers fill the disk at link speed.
 Raising `max_producer_burst_bytes` ends the delay.
 
-**Test.** `GrowthLimitTest.BranchBeyondBothAllowancesDoesNotDelayACorrectProducer`, which is expected to fail.
+**Test.** `GrowthLimitTest.BranchBeyondBothQuotasDoesNotDelayACorrectProducer`, which is expected to fail.

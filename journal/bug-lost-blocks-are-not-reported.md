@@ -9,4 +9,4 @@ correctly got 503, and only the metric `unrepaired_blocks` showed the loss.
 **Fix.** After 10 s without a repair in progress, a `chain_gap` warning names the blocks and the remedies. The node stays
 ready, because it still relays and delivers. **Cost.** None.
 
-**Tests.** `LostBlocksThatThePeersHavePrunedAreReported` and `test_lost_blocks_that_the_peers_have_pruned_get_503_and_not_404`.
+**Tests.** `MissingBlockFilesThatThePeersHavePrunedAreReported` and `test_lost_blocks_that_the_peers_have_pruned_get_503_and_not_404`.

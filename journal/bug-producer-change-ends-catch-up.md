@@ -25,4 +25,4 @@ So it can at a start at which the node reads no other log.
 
 **Limits.** A reread that lasts more than about 70 s still ends the catch-up early: by calculation, about 140,000 blocks at a round trip of 250 ms. A log that a starting node
 reads without a saved cursor still gets 10 s if another peer's log is complete. A correct peer's long log looks like a faulty peer's endless one until it ends,
-so no timeout both bounds the start and avoids the 404. `LongLogOfAHigherPeerEndsNoStart` is expected to fail.
+so no timeout both bounds the start and avoids the 404. `StaysUnreadyWhileReadingPeerLog` is expected to fail.

@@ -13,4 +13,4 @@ Earlier versions lost a gap at a restart, [behind 16 waiting blocks](bug-restart
 
 **Cost.** A faulty producer can cause 16 queries per link every 30 s, instead of one.
 
-**Test.** `ProducerSponsorsEachBranchThatItBuildsOn` in `tests/engine/growth_limit_test.cpp`.
+**Test.** `ProducerIsChargedForEachBranchThatItBuildsOn` in `tests/engine/growth_limit_test.cpp`.

@@ -113,7 +113,7 @@ struct EngineCounters {
   std::uint64_t published_block_count = 0;
   /// Blocks that were composed from drafts and a delta.
   std::uint64_t composed_block_count = 0;
-  std::uint64_t false_delta_count = 0;
+  std::uint64_t invalid_delta_count = 0;
   /// Blocks for which the fetch protocol was started.
   std::uint64_t fetch_fallback_count = 0;
   /// Reconstructions that were discarded for lack of progress.
@@ -139,8 +139,8 @@ class EngineObserver {
   /// This node is about to stream a part or a delta of its own drafts.
   virtual void handle_draft_object(const BlockPtr& /*object*/) {}
   /// The producer has signed a delta that does not yield its block. The rate of deltas is limited.
-  virtual void handle_false_delta(TimePoint /*now*/, const PublicKey& /*producer_key*/,
-                                  const BlockId& /*block_id*/, std::string_view /*reason*/) {}
+  virtual void handle_invalid_delta(TimePoint /*now*/, const PublicKey& /*producer_key*/,
+                                    const BlockId& /*block_id*/, std::string_view /*reason*/) {}
   /// Follows the block's kHeld event.
   virtual void handle_block_summary(const BlockSummary& /*summary*/) {}
   /// At most once per second for each reason; EngineCounters counts all refusals.

@@ -8,7 +8,7 @@ std::vector<NamedCounter> list_protocol_counters(const EngineCounters& engine,
   return {
       {"published_block_count", engine.published_block_count, "Blocks published by this node."},
       {"composed_block_count", engine.composed_block_count, "Blocks composed from drafts."},
-      {"false_delta_count", engine.false_delta_count, "Deltas of drafts that failed a check."},
+      {"false_delta_count", engine.invalid_delta_count, "Deltas of drafts that failed a check."},
       {"fetch_fallback_count", engine.fetch_fallback_count, "Blocks for which a fetch started."},
       {"released_block_count", engine.released_block_count,
        "Reconstructions discarded for lack of progress."},

@@ -130,7 +130,7 @@ void DraftReceiver::handle_update(TimePoint now, const TransferPtr& transfer,
   if (update.is_out_of_memory || !update.invalid_reason.empty()) {
     if (update.is_out_of_memory || !transfer->object.block_id)
       return dependencies_.table.erase_transfer(*transfer);
-    return discard_false_delta(*transfer, update.invalid_reason);
+    return discard_invalid_delta(*transfer, update.invalid_reason);
   }
   transfer->progress_time = now;
   const BlockPtr object = update.block;
@@ -173,12 +173,12 @@ void DraftReceiver::add_delta(DraftTransfer& transfer, const BlockPtr& object,
   try {
     transfer.delta = {object, parse_delta_descriptor(object->body), statistics};
   } catch (const InputError& error) {
-    return discard_false_delta(transfer, error.what());
+    return discard_invalid_delta(transfer, error.what());
   }
   const SignedHeader header = transfer.delta->descriptor.header;
   if (header.block_id != transfer.object.block_id ||
       header.header.producer_key != transfer.get_producer_key()) {
-    return discard_false_delta(
+    return discard_invalid_delta(
         transfer, fmt::format("the descriptor has block_id={} and producer_key={}",
                               to_hex(header.block_id), to_hex(header.header.producer_key)));
   }
@@ -186,8 +186,8 @@ void DraftReceiver::add_delta(DraftTransfer& transfer, const BlockPtr& object,
   if (dependencies_.index.is_held(header.block_id)) resolve_block(header.block_id);
 }
 
-void DraftReceiver::discard_false_delta(const DraftTransfer& transfer, std::string reason) {
-  push_action(FalseDelta{transfer.object, std::move(reason)});
+void DraftReceiver::discard_invalid_delta(const DraftTransfer& transfer, std::string reason) {
+  push_action(InvalidDelta{transfer.object, std::move(reason)});
   dependencies_.table.erase_transfer(transfer);
 }
 
@@ -201,8 +201,8 @@ void DraftReceiver::start_compositions() {
       return table.is_foreign_draft(prefix.draft_id, transfer->get_producer_key());
     });
     if (foreign != prefixes.end()) {
-      discard_false_delta(*transfer, fmt::format("draft_id={} belongs to another producer",
-                                                 to_hex(foreign->draft_id)));
+      discard_invalid_delta(*transfer, fmt::format("draft_id={} belongs to another producer",
+                                                   to_hex(foreign->draft_id)));
     } else if (!dependencies_.would_admit(transfer->delta->descriptor.header)) {
       transfer->delta.reset();
       push_action(UnadmittedDelta{*transfer->object.block_id});
@@ -236,7 +236,7 @@ void DraftReceiver::start_composition(const TransferPtr& transfer, TransactionSe
           ? get_extension_bytes(drafts, header.get_list_bytes(), header.transaction_count)
           : get_composition_bytes(header.get_list_bytes(), header.transaction_count,
                                   descriptor.run_word_count);
-  const auto failure = std::make_shared<FalseDelta>(FalseDelta{transfer->object});
+  const auto failure = std::make_shared<InvalidDelta>(InvalidDelta{transfer->object});
   auto run = [result, failure, delta = share_body(transfer->delta->object),
               drafts = std::move(drafts)] {
     try {

@@ -23,7 +23,7 @@ struct ComposedBlock {
 
 /// A delta that its producer has signed is malformed, or contradicts its block's header. No peer is
 /// at fault, because a relay forwards a delta before it can read it.
-struct FalseDelta {
+struct InvalidDelta {
   DraftObject delta;
   std::string reason;
 };
@@ -41,8 +41,8 @@ struct OverdueDelta {
 
 /// A draft is only a hint. Nothing here is fetched or retried: if a part or a delta is missing or
 /// false, the engine fetches the block and matches it with whatever did arrive.
-class DraftReceiver
-    : public ActionQueue<ComposedBlock, FalseDelta, UnadmittedDelta, OverdueDelta, DraftProgress> {
+class DraftReceiver : public ActionQueue<ComposedBlock, InvalidDelta, UnadmittedDelta, OverdueDelta,
+                                         DraftProgress> {
  public:
   struct Dependencies {
     Hash chain_id{};
@@ -86,7 +86,7 @@ class DraftReceiver
   void add_part(DraftTransfer& transfer, const BlockPtr& object);
   void add_delta(DraftTransfer& transfer, const BlockPtr& object,
                  const AssemblyStatistics& statistics);
-  void discard_false_delta(const DraftTransfer& transfer, std::string reason);
+  void discard_invalid_delta(const DraftTransfer& transfer, std::string reason);
   void start_compositions();
   void start_composition(const TransferPtr& transfer, TransactionSequence drafts);
   bool is_arriving(TimePoint now, const DraftTransfer& transfer) const;

@@ -103,7 +103,8 @@ std::optional<BlockTracker::Verdict> BlockTracker::check_new_block(const HeaderO
   std::optional<RefusalReason> reason;
   if (presence != Presence::kLost) reason = validator_.check_policy(header);
   if (reason == RefusalReason::kUnknownProducer) return {{TrackerOutcome::kRefused, reason}};
-  if (header.height <= index_.get_root().height && presence == Presence::kObsolete && !reason) {
+  if (header.height <= index_.get_checkpoint().height && presence == Presence::kObsolete &&
+      !reason) {
     return {{TrackerOutcome::kUnneeded}};
   }
   // This precedes the other checks of the height, which the block's descendants may pass.

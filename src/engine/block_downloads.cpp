@@ -22,7 +22,7 @@ bool is_download_candidate(const BlockRecord& record) {
 
 void BlockTracker::start_downloads(TimePoint now, const std::multimap<PublicKey, BlockId>& gaps) {
   growth_limiter_.update_levels(now, save_budget_);
-  assign_sponsors(gaps);
+  assign_descendant_producers(gaps);
   grant_reservations();
   const ProducerBudget::Usage unsaved = save_budget_.get_total_usage();
   DownloadWindow window(unsaved.block_count, unsaved.byte_count);
@@ -46,12 +46,13 @@ void BlockTracker::start_downloads(TimePoint now, const std::multimap<PublicKey,
       if (!is_download_candidate(*record) || (is_first_pass && !is_branch_start(header))) continue;
       const bool raises_tip = is_first_pass && header.height == index_.get_tip().height + 1;
       if (!raises_tip && !window.has_capacity(header, record->holders)) continue;
-      const std::optional<PublicKey> payer = find_payer(*record, /*must_be_idle=*/is_first_pass);
-      if (!payer || !can_save(*record)) continue;
+      const std::optional<PublicKey> charged_producer =
+          find_charged_producer(*record, /*must_be_idle=*/is_first_pass);
+      if (!charged_producer || !can_save(*record)) continue;
       if (record->state == State::kMissing) {
-        start_assembly(now, *record, HeaderSource::kHeldLog, *payer);
+        start_assembly(now, *record, HeaderSource::kHeldLog, *charged_producer);
       } else {
-        set_reservation(*record, Reservation::kDownload, *payer);
+        set_reservation(*record, Reservation::kDownload, *charged_producer);
         if (record->awaits_download) start_fetch(now, *record);
       }
       window.add_download(header, record->holders, /*idle_duration=*/{}, /*has_data=*/false);
@@ -59,7 +60,8 @@ void BlockTracker::start_downloads(TimePoint now, const std::multimap<PublicKey,
   }
 }
 
-std::optional<PublicKey> BlockTracker::find_payer(const Record& record, bool must_be_idle) const {
+std::optional<PublicKey> BlockTracker::find_charged_producer(const Record& record,
+                                                             bool must_be_idle) const {
   const auto has_capacity = [&](const PublicKey& key) {
     return must_be_idle ? download_budget_.get_usage(key).block_count == 0
                         : download_budget_.has_capacity(
@@ -73,30 +75,36 @@ std::optional<PublicKey> BlockTracker::find_payer(const Record& record, bool mus
   if (is_admitted && has_capacity(producer_key)) {
     return producer_key;
   }
-  return record.sponsor && has_capacity(*record.sponsor) ? record.sponsor : std::nullopt;
+  return record.descendant_producer && has_capacity(*record.descendant_producer)
+             ? record.descendant_producer
+             : std::nullopt;
 }
 
-void BlockTracker::assign_sponsors(const std::multimap<PublicKey, BlockId>& gaps) {
-  const auto offer_sponsor = [&](const BlockId& block_id, const PublicKey& key) {
+void BlockTracker::assign_descendant_producers(const std::multimap<PublicKey, BlockId>& gaps) {
+  const auto offer_descendant_producer = [&](const BlockId& block_id, const PublicKey& key) {
     Record* record = find_mutable_record(block_id);
-    if (record == nullptr || !growth_limiter_.can_sponsor(key)) return;
-    // A faulty sponsor with a full budget must not displace a correct one.
-    if (!record->sponsor || download_budget_.get_usage(key).block_count <
-                                download_budget_.get_usage(*record->sponsor).block_count) {
-      record->sponsor = key;
+    if (record == nullptr || !growth_limiter_.has_ancestor_quota(key)) return;
+    // A faulty producer with a full budget must not displace a correct one.
+    if (!record->descendant_producer ||
+        download_budget_.get_usage(key).block_count <
+            download_budget_.get_usage(*record->descendant_producer).block_count) {
+      record->descendant_producer = key;
     }
   };
-  for (auto& [block, record] : records_) record.sponsor.reset();
-  for (const auto& [producer_key, block_id] : gaps) offer_sponsor(block_id, producer_key);
+  for (auto& [block, record] : records_) record.descendant_producer.reset();
+  for (const auto& [producer_key, block_id] : gaps)
+    offer_descendant_producer(block_id, producer_key);
   for (auto entry = records_.rbegin(); entry != records_.rend(); ++entry) {
     const Record& record = entry->second;
-    offer_sponsor(record.get_header().parent_id, record.get_header().producer_key);
-    if (record.sponsor) offer_sponsor(record.get_header().parent_id, *record.sponsor);
+    offer_descendant_producer(record.get_header().parent_id, record.get_header().producer_key);
+    if (record.descendant_producer)
+      offer_descendant_producer(record.get_header().parent_id, *record.descendant_producer);
   }
 }
 
 void BlockTracker::update_delay(Record& record) {
-  const bool is_delayed = !record.sponsor && exceeds_growth_limit(record.summary.header);
+  const bool is_delayed =
+      !record.descendant_producer && exceeds_growth_limit(record.summary.header);
   if (is_delayed && record.state == State::kMissing)
     push_action(ReportDelay{record.summary.header});
   set_state(record, is_delayed ? State::kDelayed : State::kMissing);

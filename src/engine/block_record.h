@@ -30,14 +30,14 @@ struct BlockRecord {
   /// The node has held the block before, so the producer set and finality do not apply.
   bool is_lost = false;
   /// A producer that has built on the block and is not limited. start_downloads sets it.
-  std::optional<PublicKey> sponsor;
+  std::optional<PublicKey> descendant_producer;
   /// An attempt with the current holders has failed at this time.
   std::optional<TimePoint> stall_time;
   int stall_count = 0;
 
   // kAssembling.
-  /// The producer or the sponsor, whose limits have admitted this attempt.
-  PublicKey payer{};
+  /// The producer or the descendant's producer, whose limits have admitted this attempt.
+  PublicKey charged_producer{};
   Reservation reservation = Reservation::kNone;
   /// The block has no reservation, and must be fetched from its holders.
   bool awaits_download = false;

@@ -20,23 +20,24 @@ void BlockTracker::grant_reservations() {
   std::set<PublicKey> full_producers;
   for (auto& [block, record] : records_) {
     if (record.state != State::kAssembling || record.reservation != Reservation::kAwaited ||
-        full_producers.contains(record.payer) || get_connection(record) != Connection::kConnected) {
+        full_producers.contains(record.charged_producer) ||
+        get_connection(record) != Connection::kConnected) {
       continue;
     }
-    if (announced_budget_.has_capacity(record.payer,
+    if (announced_budget_.has_capacity(record.charged_producer,
                                        ProducerBudget::get_assembly_bytes(record.get_header()))) {
-      set_reservation(record, Reservation::kAnnounced, record.payer);
+      set_reservation(record, Reservation::kAnnounced, record.charged_producer);
     } else {
-      full_producers.insert(record.payer);
+      full_producers.insert(record.charged_producer);
     }
   }
 }
 
 void BlockTracker::set_reservation(Record& record, Reservation reservation,
-                                   const PublicKey& payer) {
+                                   const PublicKey& charged_producer) {
   charge_budget(record, -1);
   record.reservation = reservation;
-  record.payer = payer;
+  record.charged_producer = charged_producer;
   charge_budget(record, 1);
   push_action(ResumeMatch{record.get_block_id()});
 }
@@ -50,7 +51,7 @@ void BlockTracker::release_excess_symbols() {
   }
   std::ranges::reverse(candidates);
   for (Record* record : candidates) {
-    const ProducerBudget::Usage usage = symbol_budget_.get_usage(record->payer);
+    const ProducerBudget::Usage usage = symbol_budget_.get_usage(record->charged_producer);
     if (usage.block_count > 1 && usage.byte_count > ProducerBudget::kMaxBytes)
       return_to_missing(*record);
   }
@@ -64,11 +65,11 @@ void BlockTracker::charge_budget(const Record& record, int sign) {
   if (record.state == State::kSaving) {
     charge(save_budget_, header.producer_key, header.get_list_bytes());
   } else if (record.state == State::kAssembling && !record.has_reservation()) {
-    charge(symbol_budget_, record.payer, record.symbol_bytes);
+    charge(symbol_budget_, record.charged_producer, record.symbol_bytes);
   } else if (record.state == State::kAssembling ||
              (record.state == State::kVerified && record.block)) {
     charge(record.reservation == Reservation::kDownload ? download_budget_ : announced_budget_,
-           record.payer, ProducerBudget::get_assembly_bytes(header));
+           record.charged_producer, ProducerBudget::get_assembly_bytes(header));
   }
 }
 

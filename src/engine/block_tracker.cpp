@@ -59,13 +59,13 @@ void BlockTracker::remove_peer(LinkId link_id) {
 }
 
 void BlockTracker::start_assembly(TimePoint now, Record& record, HeaderSource source,
-                                  const PublicKey& payer) {
+                                  const PublicKey& charged_producer) {
   if (source == HeaderSource::kFetchRelay) relayed_ids_.insert(record.get_block_id());
   record.summary = {.header = record.summary.header,
                     .origin = source == HeaderSource::kPropagation ? BlockOrigin::kPropagation
                                                                    : BlockOrigin::kSynchronisation,
                     .start_time = now};
-  record.payer = payer;
+  record.charged_producer = charged_producer;
   record.reservation =
       source == HeaderSource::kHeldLog ? Reservation::kDownload : Reservation::kNone;
   record.symbol_bytes = 0;
@@ -227,7 +227,7 @@ void BlockTracker::save_or_defer(TimePoint now, Record& record, SaveBlock save) 
 }
 
 void BlockTracker::start_save(TimePoint now, Record& record, SaveBlock save) {
-  growth_limiter_.begin_save(now, record.get_header(), record.payer);
+  growth_limiter_.begin_save(now, record.get_header(), record.charged_producer);
   tree_.save_ancestors(now, record.get_header());
   set_state(record, State::kSaving);
   record.summary.verified_time = now;
@@ -382,7 +382,7 @@ void BlockTracker::check_invariants() const {
     Record& copy = expected.add_record(record.summary.header);
     copy.reservation = record.reservation;
     copy.symbol_bytes = record.symbol_bytes;
-    copy.payer = record.payer;
+    copy.charged_producer = record.charged_producer;
     expected.set_state(copy, record.state);
     if (record.state == State::kVerified && record.block) expected.charge_budget(record, 1);
     const bool is_held = record.state == State::kHeld;
@@ -416,7 +416,7 @@ BlockTracker::Record& BlockTracker::add_record(const SignedHeader& header) {
   tree_.add_header(header, /*is_rejected=*/false);
   Record& record = records_[block];
   record.summary.header = header;
-  record.payer = header.header.producer_key;
+  record.charged_producer = header.header.producer_key;
   records_by_id_[header.block_id] = &record;
   return record;
 }

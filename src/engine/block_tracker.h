@@ -61,7 +61,7 @@ struct ResolveBlock {
 ///
 ///   State       Left by
 ///   missing     Room in the DownloadWindow, or an announcement: assembling.
-///               Its producer exceeds the GrowthLimit, and it has no sponsor: delayed.
+///               Its producer exceeds the GrowthLimit, as do its descendants': delayed.
 ///   delayed     The end of either condition: missing.
 ///   assembling  Verification: saving, or verified if too much is unsaved or the header does not
 ///               connect.
@@ -89,9 +89,9 @@ struct ResolveBlock {
 ///   Rationale: a backlog would otherwise take the memory of new streams, which then expire.
 /// - Announced blocks and downloads have separate ProducerBudgets. Rationale: a producer's
 ///   abandoned announcements must not delay one of its blocks that a peer holds.
-/// - A download that its producer's limits refuse is charged to a sponsor, which is the producer of
-///   any descendant. Rationale: a producer could otherwise stop the chain by using up its limits
-///   after a block on which others have built, and an exemption would let two producers evade them.
+/// - A download that its producer's limits refuse is charged to the producer of any descendant.
+///   Rationale: a producer could otherwise stop the chain by using up its limits after a block on
+///   which others have built, and an exemption would let two producers evade them.
 /// - The start of a branch goes first if its producer has no download, and needs no room in the
 ///   window if it raises the tip. Rationale: another producer can sign any number of lower blocks.
 /// - A header that a fetching peer relays gets one attempt. Rationale: nodes would otherwise
@@ -231,10 +231,10 @@ class BlockTracker
   /// A block that the node has held counts as connected.
   Connection get_connection(const Record& record) const;
 
-  void assign_sponsors(const std::multimap<PublicKey, BlockId>& gaps);
+  void assign_descendant_producers(const std::multimap<PublicKey, BlockId>& gaps);
   void update_delay(Record& record);
-  /// Returns the producer or else the sponsor, if its limits admit the download.
-  std::optional<PublicKey> find_payer(const Record& record, bool must_be_idle) const;
+  /// Returns the producer or else the descendant's producer, if its limits admit the download.
+  std::optional<PublicKey> find_charged_producer(const Record& record, bool must_be_idle) const;
   /// Returns true if the block is probably the next one of its branch to be delivered.
   bool is_branch_start(const Header& header) const;
 
@@ -247,10 +247,11 @@ class BlockTracker
   void set_state(Record& record, State state);
   /// sign is 1 to charge the record to the budget that it uses, if any, or -1 to undo that.
   void charge_budget(const Record& record, int sign);
-  void set_reservation(Record& record, Reservation reservation, const PublicKey& payer);
+  void set_reservation(Record& record, Reservation reservation, const PublicKey& charged_producer);
   /// Gives the free capacity of announced_budget_ to the lowest blocks that wait for it.
   void grant_reservations();
-  void start_assembly(TimePoint now, Record& record, HeaderSource source, const PublicKey& payer);
+  void start_assembly(TimePoint now, Record& record, HeaderSource source,
+                      const PublicKey& charged_producer);
   void start_fetch(TimePoint now, Record& record);
   void stall_assembly(TimePoint now, Record& record);
   void return_to_missing(Record& record);

@@ -128,7 +128,7 @@ class BlockTransfer {
   void execute_action(TimePoint now, const StartStream& action);
   void execute_action(TimePoint now, const UndraftedBlock& action);
   void execute_action(TimePoint now, const ComposedBlock& action);
-  void execute_action(TimePoint now, const FalseDelta& action);
+  void execute_action(TimePoint now, const InvalidDelta& action);
   void execute_action(TimePoint now, const UnadmittedDelta& action);
   void execute_action(TimePoint now, const OverdueDelta& action);
   void execute_action(TimePoint now, const DraftProgress& action);

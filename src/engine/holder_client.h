@@ -13,7 +13,7 @@ namespace blockrelay {
 ///   higher ones are skipped. Rationale: lost or delayed blocks must neither hide the blocks after
 ///   them nor be forgotten, and memory must stay bounded.
 /// - Once a producer has used up half of its share, the header tree supplies its next pending
-///   blocks as entries. Rationale: later blocks would otherwise take the producer's disk rate.
+///   blocks as entries. Rationale: later blocks would otherwise take the producer's storage rate.
 class HolderClient final : public LogClient {
  public:
   HolderClient(LocalChain& chain, PeerWorkQueue& work_queue, Transport& transport,

@@ -7,9 +7,10 @@
 namespace blockrelay {
 namespace {
 
-bool is_root_waiting(BlockStore& store, const StoredState& state) {
-  const std::optional<StoredBlock> entry = store.find_entry(state.totals.root.block_id);
-  return entry && entry->state == BlockState::kHeld && entry->height == state.totals.root.height;
+bool is_checkpoint_waiting(BlockStore& store, const StoredState& state) {
+  const std::optional<StoredBlock> entry = store.find_entry(state.totals.checkpoint.block_id);
+  return entry && entry->state == BlockState::kHeld &&
+         entry->height == state.totals.checkpoint.height;
 }
 
 ProducerSet load_producers(const EngineConfig& config, const StoredState& state) {
@@ -22,7 +23,7 @@ ProducerSet load_producers(const EngineConfig& config, const StoredState& state)
 LocalChain::LocalChain(TimePoint now, const EngineConfig& config, EngineContext& context,
                        BlockStore& block_store, const StoredState& state, Callbacks callbacks)
     : store(block_store, context.job_runner),
-      index(state, config.working_set_size, is_root_waiting(block_store, state)),
+      index(state, config.working_set_size, is_checkpoint_waiting(block_store, state)),
       growth_limiter(config.growth_limit,
                      std::bind_front(&StoreClient::get_producer_usage, &store)),
       tree(index, growth_limiter,
@@ -111,8 +112,8 @@ void LocalChain::finish_delivery_waits(TimePoint now) {
 
 void LocalChain::lower_prune_height(TimePoint now, std::uint64_t below_height,
                                     DecisionCallback callback) {
-  if (const BlockReference& root = index.get_root();
-      root.height > 0 && below_height <= root.height) {
+  if (const BlockReference& checkpoint = index.get_checkpoint();
+      checkpoint.height > 0 && below_height <= checkpoint.height) {
     return callback(
         now,
         {DecisionResult::Status::kConflict,
@@ -120,7 +121,7 @@ void LocalChain::lower_prune_height(TimePoint now, std::uint64_t below_height,
              "from_height={} must be above checkpoint={}, because the node neither fetches nor "
              "imports lower blocks; to accept them, run `blockrelay wipe --keep-blocks`, and start "
              "with a lower checkpoint or none",
-             below_height, format_checkpoint(root))});
+             below_height, format_checkpoint(checkpoint))});
   }
   decisions.lower_prune_height(below_height, std::move(callback));
 }
@@ -177,7 +178,7 @@ void LocalChain::read_available_bytes() {
 }
 
 Hash LocalChain::compute_policy_digest() const {
-  Bytes policy = serialize_checkpoint(index.get_root());
+  Bytes policy = serialize_checkpoint(index.get_checkpoint());
   if (decisions.get_undo_count() > 0) WireWriter(policy).write_varint(decisions.get_undo_count());
   return compute_sha256({validator.get_producers().get_digest(), policy});
 }

@@ -35,7 +35,7 @@ class TargetFinder {
 
  private:
   /// Returns the highest delayed block beyond the next height that counts as a backlog: most chosen
-  /// peers have delivered that height, or the tip is following the block at the disk rate.
+  /// peers have delivered that height, or the tip is following the block at the storage rate limit.
   /// Rationale: the ledger cannot reject a block that is not held, so the headers of other peers
   /// must not keep a current node unready.
   std::optional<BlockReference> find_backlog(TimePoint now, const HolderClient& holder_client,

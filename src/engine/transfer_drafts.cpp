@@ -150,10 +150,10 @@ void BlockTransfer::execute_action(TimePoint, const DraftProgress& action) {
   reporter_.get_observer().handle_draft_progress(action);
 }
 
-void BlockTransfer::execute_action(TimePoint now, const FalseDelta& action) {
-  ++reporter_.get_counters().false_delta_count;
-  reporter_.get_observer().handle_false_delta(now, action.delta.origin.authorization.producer_key,
-                                              *action.delta.block_id, action.reason);
+void BlockTransfer::execute_action(TimePoint now, const InvalidDelta& action) {
+  ++reporter_.get_counters().invalid_delta_count;
+  reporter_.get_observer().handle_invalid_delta(now, action.delta.origin.authorization.producer_key,
+                                                *action.delta.block_id, action.reason);
 }
 
 // A node forwards no block that it refuses, and therefore no delta of one.

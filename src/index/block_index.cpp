@@ -8,14 +8,14 @@ namespace blockrelay {
 
 std::optional<BlockState> IndexView::get_state(const StoredBlock& block) const {
   if (block.held_sequence > event_sequence) return std::nullopt;
-  // The root gets no event, because it would follow those of its descendants.
-  if (block.block_id == root_id) return BlockState::kDelivered;
+  // The checkpoint gets no event, because it would follow those of its descendants.
+  if (block.block_id == checkpoint_id) return BlockState::kDelivered;
   return block.outcome_sequence > event_sequence ? BlockState::kHeld : block.state;
 }
 
-BlockIndex::BlockIndex(const StoredState& state, std::size_t capacity, bool is_root_waiting)
+BlockIndex::BlockIndex(const StoredState& state, std::size_t capacity, bool is_checkpoint_waiting)
     : capacity_(capacity),
-      is_root_waiting_(is_root_waiting),
+      is_checkpoint_waiting_(is_checkpoint_waiting),
       totals_(state.totals),
       are_deliveries_due_(get_waiting_count() > 0),
       max_evicted_height_(state.latest_events.size() < totals_.event_sequence ? totals_.max_height
@@ -46,10 +46,11 @@ Presence BlockIndex::get_presence(const SignedHeader& header, const IndexLookups
   const Presence presence = get_presence(get_block_reference(header), lookups);
   if (presence != Presence::kUnknown) return presence;
   // Each child of a delivered block has an event after that delivery, and so is evicted later. The
-  // root and a block that was rejected before its parent's delivery are the exceptions.
+  // checkpoint and a block that was rejected before its parent's delivery are the exceptions.
   const Entry* parent = find_entry(header.header.parent_id);
   const bool has_all_siblings = parent != nullptr && parent->state == BlockState::kDelivered &&
-                                !are_deliveries_due_ && header.block_id != get_root().block_id;
+                                !are_deliveries_due_ &&
+                                header.block_id != get_checkpoint().block_id;
   if (!has_all_siblings ||
       header.header.height <= std::max(get_finalized_height(), totals_.max_refused_height))
     return presence;
@@ -58,7 +59,7 @@ Presence BlockIndex::get_presence(const SignedHeader& header, const IndexLookups
 
 BlockState BlockIndex::get_stored_state(const BlockId& block_id,
                                         const IndexLookups& lookups) const {
-  if (block_id == get_root().block_id) return BlockState::kDelivered;
+  if (block_id == get_checkpoint().block_id) return BlockState::kDelivered;
   if (const Entry* entry = find_entry(block_id)) return entry->state;
   return get_view().get_state(lookups.at(block_id).value()).value();
 }
@@ -86,7 +87,7 @@ std::optional<std::uint64_t> BlockIndex::find_held_height(const BlockId& block_i
 }
 
 std::optional<std::uint64_t> BlockIndex::find_delivered_height(const BlockId& block_id) const {
-  if (block_id == get_root().block_id) return get_root().height;
+  if (block_id == get_checkpoint().block_id) return get_checkpoint().height;
   if (block_id == get_tip().block_id) return get_tip().height;
   const Entry* entry = find_entry(block_id);
   if (entry == nullptr || entry->state != BlockState::kDelivered) return std::nullopt;
@@ -94,9 +95,10 @@ std::optional<std::uint64_t> BlockIndex::find_delivered_height(const BlockId& bl
 }
 
 std::size_t BlockIndex::get_waiting_count() const {
-  const bool includes_root =
-      is_root_waiting_ && get_root().height >= totals_.prune_height && totals_.waiting_count > 0;
-  return totals_.waiting_count - includes_root;
+  const bool includes_checkpoint = is_checkpoint_waiting_ &&
+                                   get_checkpoint().height >= totals_.prune_height &&
+                                   totals_.waiting_count > 0;
+  return totals_.waiting_count - includes_checkpoint;
 }
 
 void BlockIndex::apply_commit(std::span<const BlockEvent> events, const IndexTotals& totals,

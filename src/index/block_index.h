@@ -15,7 +15,7 @@ constexpr std::uint64_t kMaxHeight = INT64_MAX;
 /// The part of the store's index that the engine has reported. The store is briefly ahead of it.
 struct IndexView {
   std::uint64_t event_sequence = 0;
-  BlockId root_id{};
+  BlockId checkpoint_id{};
 
   /// Returns the block's state as of event_sequence, or nothing if it was not held then.
   std::optional<BlockState> get_state(const StoredBlock& block) const;
@@ -26,7 +26,7 @@ enum class Presence : std::uint8_t {
   kNew,      ///< The node has never held the block.
   kLost,     ///< The contents are damaged, or their deletion was undone.
   kStored,
-  kObsolete,  ///< The height is pruned, or is not above the root.
+  kObsolete,  ///< The height is pruned, or is not above the checkpoint.
   kRejected,
 };
 
@@ -40,9 +40,9 @@ constexpr bool is_needed(Presence presence) {
 /// Complexity: O(log capacity) per block.
 class BlockIndex {
  public:
-  /// state.totals.root counts as delivered. state.latest_events must have no gap, and only stored
-  /// blocks. is_root_waiting: the store has the root in state kHeld.
-  BlockIndex(const StoredState& state, std::size_t capacity, bool is_root_waiting = false);
+  /// state.totals.checkpoint counts as delivered. state.latest_events must have no gap, and only
+  /// stored blocks. is_checkpoint_waiting: the store has the checkpoint in state kHeld.
+  BlockIndex(const StoredState& state, std::size_t capacity, bool is_checkpoint_waiting = false);
   BlockIndex(const BlockIndex&) = delete;
 
   /// The more fields are known, the rarer kUnknown is. It never applies to the header of a child of
@@ -58,32 +58,32 @@ class BlockIndex {
   /// Returns true if the block is outside the working set, and the store may have an entry.
   bool requires_lookup(const BlockId& block_id) const;
   bool is_height_obsolete(std::uint64_t height) const {
-    return height < totals_.prune_height || height <= totals_.root.height;
+    return height < totals_.prune_height || height <= totals_.checkpoint.height;
   }
 
   // These functions know only the working set and the damaged blocks.
   /// Returns the height of an unpruned block with a kHeld event, even while it is damaged.
   std::optional<std::uint64_t> find_held_height(const BlockId& block_id) const;
   bool is_held(const BlockId& block_id) const { return find_held_height(block_id).has_value(); }
-  /// Returns the height of a delivered block. The root and the tip are always known.
+  /// Returns the height of a delivered block. The checkpoint and the tip are always known.
   std::optional<std::uint64_t> find_delivered_height(const BlockId& block_id) const;
 
-  IndexView get_view() const { return {totals_.event_sequence, totals_.root.block_id}; }
+  IndexView get_view() const { return {totals_.event_sequence, totals_.checkpoint.block_id}; }
   const IndexTotals& get_totals() const { return totals_; }
   const HeldLog& get_held_log() const { return held_log_; }
   std::size_t get_capacity() const { return capacity_; }
   /// Changes with each decision that makes earlier lookups obsolete.
   std::uint64_t get_lookup_generation() const { return lookup_generation_; }
-  const BlockReference& get_root() const { return totals_.root; }
+  const BlockReference& get_checkpoint() const { return totals_.checkpoint; }
   const BlockReference& get_tip() const { return get_tip(totals_); }
   static const BlockReference& get_tip(const IndexTotals& totals) {
-    return totals.tip.height > totals.root.height ? totals.tip : totals.root;
+    return totals.tip.height > totals.checkpoint.height ? totals.tip : totals.checkpoint;
   }
   std::uint64_t get_prune_height() const { return totals_.prune_height; }
   std::uint64_t get_finalized_height() const {
     return totals_.finalized ? totals_.finalized->height : 0;
   }
-  /// Unlike IndexTotals::waiting_count, excludes the root.
+  /// Unlike IndexTotals::waiting_count, excludes the checkpoint.
   std::size_t get_waiting_count() const;
   bool is_damaged(const BlockId& block_id) const { return damaged_heights_.contains(block_id); }
   const std::set<BlockReference>& get_damaged_blocks() const { return damaged_blocks_; }
@@ -117,7 +117,7 @@ class BlockIndex {
   void apply_event(const BlockEvent& event);
 
   std::size_t capacity_;
-  bool is_root_waiting_;
+  bool is_checkpoint_waiting_;
   IndexTotals totals_;
   bool are_deliveries_due_;
   /// No stored block outside the working set is higher. 0 if there is none.

@@ -97,7 +97,8 @@ struct IndexTotals {
   LogCursor log_end;
   LogCursor header_log_end;
   /// The first block delivered at the greatest height, among the head and its descendants if there
-  /// is a head. Never rejected. If its height does not exceed the root's, the root is the tip.
+  /// is a head. Never rejected. If its height does not exceed the checkpoint's, the checkpoint is
+  /// the tip.
   BlockReference tip;
   std::uint64_t max_height = 0;
   /// No rejected header without a kHeld event is higher. 0 until the first rejection.
@@ -108,8 +109,8 @@ struct IndexTotals {
   std::uint64_t list_bytes = 0;
   // The decisions of the ledger and the operator.
   std::uint64_t prune_height = 0;
-  /// The argument of the latest set_root.
-  BlockReference root;
+  /// The argument of the latest set_checkpoint.
+  BlockReference checkpoint;
   std::optional<BlockReference> head;
   std::optional<BlockReference> finalized;
 
@@ -213,12 +214,12 @@ class BlockStore {
 
   // Each decision is one transaction, deletes no file, and is idempotent. Its cost is proportional
   // to the blocks above the fork point or below the rejected block, not to the chain's length.
-  /// Throws DecisionError unless both blocks are delivered (or the root) and not rejected, and the
-  /// previous finalized block, finalized_id and head_id are on one chain in that order. Without
-  /// finalized_id, the finalized block stays.
+  /// Throws DecisionError unless both blocks are delivered (or the checkpoint) and not rejected,
+  /// and the previous finalized block, finalized_id and head_id are on one chain in that order.
+  /// Without finalized_id, the finalized block stays.
   virtual void set_head(const BlockId& head_id, const std::optional<BlockId>& finalized_id) = 0;
   /// Makes the block and its descendants kRejected. Their events stay until they are pruned. Throws
-  /// DecisionError for the root, the head, their possible ancestors, and a block never held.
+  /// DecisionError for the checkpoint, the head, their possible ancestors, and a block never held.
   virtual void reject_block(const BlockId& block_id) = 0;
   /// Makes the block and its descendants kAbsent, or kStored if not deleted yet, except below a
   /// descendant that was rejected itself. Throws DecisionError if the block was never held or its
@@ -227,10 +228,11 @@ class BlockStore {
   /// Makes the blocks below below_height kPruned. A lower value than the current one undoes a
   /// prune: the deleted blocks from that height on become kAbsent. The caller checks the limits.
   virtual void set_prune_height(std::uint64_t below_height) = 0;
-  /// Sets the block that counts as delivered: the checkpoint, or the chain ID at height 0. Blocks
-  /// that were invalid only because of the previous root are waiting again, and keep their kInvalid
-  /// events. The tip, the head and the finalized block are reset if they contradict root.
-  virtual void set_root(const BlockReference& root) = 0;
+  /// Sets the block that counts as delivered, which by default is the chain ID at height 0. Blocks
+  /// that were invalid only because of the previous checkpoint are waiting again, and keep their
+  /// kInvalid events. The tip, the head and the finalized block are reset if they contradict
+  /// checkpoint.
+  virtual void set_checkpoint(const BlockReference& checkpoint) = 0;
   /// Deletes one batch of the contents of pruned and rejected blocks, and the events of the pruned
   /// ones. Returns false if nothing was left. Call it until then after start-up, set_prune_height
   /// and reject_block. A concurrent save waits for at most one small transaction.

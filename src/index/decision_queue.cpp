@@ -295,7 +295,7 @@ std::optional<std::uint64_t> DecisionQueue::find_retention_lag() const {
   const bool has_finality = index_.get_finalized_height() > 0;
   const std::uint64_t start_height =
       has_finality ? finality_tip_height_
-                   : std::max(index_.get_root().height, index_.get_prune_height());
+                   : std::max(index_.get_checkpoint().height, index_.get_prune_height());
   const std::uint64_t lag = std::max(index_.get_tip().height, start_height) - start_height;
   if (lag <= std::max(*retain_height_count_, has_finality ? kMaxFinalityStep : 1))
     return std::nullopt;

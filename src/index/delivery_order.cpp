@@ -4,7 +4,7 @@ namespace blockrelay {
 namespace {
 
 /// Bounds the memory of a commit, however many blocks wait for one ancestor. A batch has at least
-/// two blocks, because the root may be among them.
+/// two blocks, because the checkpoint may be among them.
 constexpr std::size_t kBatchSizePerCapacity = 4;
 
 class CommitPlanner {
@@ -62,7 +62,7 @@ class CommitPlanner {
   }
 
   void resolve_due_blocks() {
-    resolve_children(request_.root);
+    resolve_children(request_.checkpoint);
     const std::vector<StoredBlock> blocks = store_.find_due_blocks(request_.batch_size);
     plan_.are_deliveries_due |= blocks.size() == request_.batch_size;
     for (const StoredBlock& block : blocks) {
@@ -88,8 +88,8 @@ class CommitPlanner {
   }
 
   void resolve_child(const BlockReference& parent, const BlockReference& child) {
-    // An event for the root would follow those of its descendants.
-    if (child == request_.root || !resolved_ids_.insert(child.block_id).second) return;
+    // An event for the checkpoint would follow those of its descendants.
+    if (child == request_.checkpoint || !resolved_ids_.insert(child.block_id).second) return;
     const bool is_valid = child.height == parent.height + 1;
     plan_.events.push_back({is_valid ? BlockState::kDelivered : BlockState::kInvalid,
                             child.block_id, parent.block_id, child.height});
@@ -107,7 +107,7 @@ class CommitPlanner {
 
 CommitRequest::CommitRequest(const BlockIndex& index, std::span<const SignedHeader> written_headers)
     : event_sequence(index.get_view().event_sequence),
-      root(index.get_root()),
+      checkpoint(index.get_checkpoint()),
       has_waiting_blocks(index.get_totals().waiting_count > 0),
       are_deliveries_due(index.are_deliveries_due()),
       batch_size(kBatchSizePerCapacity * index.get_capacity()) {

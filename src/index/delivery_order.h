@@ -26,7 +26,7 @@ struct CommitRequest {
   std::set<BlockId> refused_ids;
   /// That of the latest event that the index has reported.
   std::uint64_t event_sequence;
-  BlockReference root;
+  BlockReference checkpoint;
   bool has_waiting_blocks;
   bool are_deliveries_due;
   /// A commit resolves at most a few times this many of the store's waiting blocks.

@@ -15,10 +15,11 @@ constexpr double kSavedLevelStep = 1.0 / 16;
 
 }  // namespace
 
-void GrowthLimiter::begin_save(TimePoint now, const Header& header, const PublicKey& payer) {
+void GrowthLimiter::begin_save(TimePoint now, const Header& header,
+                               const PublicKey& charged_producer) {
   get_bucket(now, header.producer_key);
-  if (payer == header.producer_key || !is_limited(header.producer_key)) return;
-  get_bucket(now, payer).sponsored_bytes +=
+  if (charged_producer == header.producer_key || !is_limited(header.producer_key)) return;
+  get_bucket(now, charged_producer).ancestor_bytes +=
       static_cast<double>(header.get_list_bytes() + kBlockOverheadBytes);
 }
 
@@ -35,13 +36,13 @@ void GrowthLimiter::update_levels(TimePoint now, const ProducerBudget& unsaved) 
     bucket.update_time = now;
     bucket.stored_bytes = stored_bytes;
     bucket.level_bytes = std::max(0.0, bucket.level_bytes + growth_bytes - drained_bytes);
-    bucket.sponsored_bytes = std::max(0.0, bucket.sponsored_bytes - drained_bytes);
+    bucket.ancestor_bytes = std::max(0.0, bucket.ancestor_bytes - drained_bytes);
     bucket.header_bytes = std::max(0.0, bucket.header_bytes - drained_bytes);
   }
   std::erase_if(buckets_, [&](const auto& entry) {
     const Bucket& bucket = entry.second;
-    return bucket.level_bytes + bucket.sponsored_bytes + bucket.header_bytes +
-                   bucket.saved_level_bytes + bucket.saved_sponsored_bytes ==
+    return bucket.level_bytes + bucket.ancestor_bytes + bucket.header_bytes +
+                   bucket.saved_level_bytes + bucket.saved_ancestor_bytes ==
                0 &&
            unsaved.get_usage(entry.first).block_count == 0;
   });
@@ -51,7 +52,7 @@ void GrowthLimiter::update_levels(TimePoint now, const ProducerBudget& unsaved) 
 void GrowthLimiter::finish_catch_up() {
   has_caught_up_ = true;
   for (auto& [producer_key, bucket] : buckets_) {
-    if (!bucket.is_loaded) bucket.level_bytes = bucket.sponsored_bytes = bucket.header_bytes = 0;
+    if (!bucket.is_loaded) bucket.level_bytes = bucket.ancestor_bytes = bucket.header_bytes = 0;
   }
 }
 
@@ -60,8 +61,8 @@ void GrowthLimiter::load_record(TimePoint now, ByteSpan record) {
     Bucket& bucket = get_bucket(now, reader.read_array<sizeof(PublicKey)>("producer_key"));
     bucket.level_bytes = bucket.saved_level_bytes =
         static_cast<double>(reader.read_varint("level_bytes"));
-    bucket.sponsored_bytes = bucket.saved_sponsored_bytes =
-        static_cast<double>(reader.read_varint("sponsored_bytes"));
+    bucket.ancestor_bytes = bucket.saved_ancestor_bytes =
+        static_cast<double>(reader.read_varint("ancestor_bytes"));
     bucket.is_loaded = true;
   }
 }
@@ -71,16 +72,16 @@ std::optional<Bytes> GrowthLimiter::poll_record() {
     if (!has_caught_up_ && !bucket.is_loaded) continue;
     is_record_due_ |= update_saved_level(bucket, bucket.level_bytes, bucket.saved_level_bytes);
     is_record_due_ |=
-        update_saved_level(bucket, bucket.sponsored_bytes, bucket.saved_sponsored_bytes);
+        update_saved_level(bucket, bucket.ancestor_bytes, bucket.saved_ancestor_bytes);
   }
   if (!std::exchange(is_record_due_, false)) return std::nullopt;
   Bytes record;
   WireWriter writer(record);
   for (const auto& [producer_key, bucket] : buckets_) {
-    if (bucket.saved_level_bytes + bucket.saved_sponsored_bytes == 0) continue;
+    if (bucket.saved_level_bytes + bucket.saved_ancestor_bytes == 0) continue;
     writer.write_bytes(producer_key);
     writer.write_varint(static_cast<std::uint64_t>(std::ceil(bucket.saved_level_bytes)));
-    writer.write_varint(static_cast<std::uint64_t>(std::ceil(bucket.saved_sponsored_bytes)));
+    writer.write_varint(static_cast<std::uint64_t>(std::ceil(bucket.saved_ancestor_bytes)));
   }
   return record;
 }
@@ -107,10 +108,10 @@ bool GrowthLimiter::is_limited(const PublicKey& producer_key) const {
   return entry != buckets_.end() && entry->second.level_bytes > get_burst_bytes(entry->second);
 }
 
-bool GrowthLimiter::can_sponsor(const PublicKey& producer_key) const {
+bool GrowthLimiter::has_ancestor_quota(const PublicKey& producer_key) const {
   const auto entry = buckets_.find(producer_key);
   return entry == buckets_.end() ||
-         std::max(entry->second.level_bytes, entry->second.sponsored_bytes) <=
+         std::max(entry->second.level_bytes, entry->second.ancestor_bytes) <=
              get_burst_bytes(entry->second);
 }
 

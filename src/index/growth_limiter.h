@@ -21,8 +21,8 @@ struct GrowthLimit {
 /// burst_bytes, or nine tenths of the space that would otherwise be free.
 /// - The level falls with time alone. Rationale: a limit on a total can delay a block for ever.
 /// - Deletions lower the level. Rationale: a chain that is pruned may have any rate.
-/// - The blocks that a producer sponsors have a second level. Rationale: they must not delay its
-///   own.
+/// - The ancestors that are charged to a producer have a second level. Rationale: they must not
+///   delay its own.
 /// - So have its headers without blocks. Rationale: a delayed block must stay known.
 /// - burst_bytes applies only from finish_catch_up on. Rationale: a new node lacks the whole chain.
 /// - A level above a sixteenth of the burst is saved, and its producer gets no such exemption after
@@ -38,8 +38,9 @@ class GrowthLimiter {
   GrowthLimiter(const GrowthLimit& limit, UsageQuery get_usage)
       : limit_(limit), get_usage_(std::move(get_usage)) {}
 
-  /// Call before each save. If the block's producer is limited, payer sponsors the block.
-  void begin_save(TimePoint now, const Header& header, const PublicKey& payer);
+  /// Call before each save. If the block's producer is limited, the block counts against
+  /// charged_producer.
+  void begin_save(TimePoint now, const Header& header, const PublicKey& charged_producer);
   void charge_header(TimePoint now, const PublicKey& producer_key);
   /// unsaved has the blocks whose saves have begun and not finished.
   void update_levels(TimePoint now, const ProducerBudget& unsaved);
@@ -57,7 +58,7 @@ class GrowthLimiter {
 
   /// As of the latest update_levels.
   bool is_limited(const PublicKey& producer_key) const;
-  bool can_sponsor(const PublicKey& producer_key) const;
+  bool has_ancestor_quota(const PublicKey& producer_key) const;
   bool has_header_quota(const PublicKey& producer_key) const;
   /// Returns the time after which the producer is no longer limited, unless it stores more.
   Duration get_delay(const PublicKey& producer_key) const;
@@ -69,10 +70,10 @@ class GrowthLimiter {
     TimePoint update_time;
     std::int64_t stored_bytes = 0;
     double level_bytes = 0;
-    double sponsored_bytes = 0;
+    double ancestor_bytes = 0;
     double header_bytes = 0;
     double saved_level_bytes = 0;
-    double saved_sponsored_bytes = 0;
+    double saved_ancestor_bytes = 0;
     bool is_loaded = false;
   };
 

@@ -65,12 +65,13 @@ void HeaderTree::save_ancestors(TimePoint now, const Header& header) {
   mark_due(now, find_mutable_node(header.parent_id), header.producer_key);
 }
 
-void HeaderTree::mark_due(TimePoint now, Node* node, const PublicKey& payer) {
+void HeaderTree::mark_due(TimePoint now, Node* node, const PublicKey& charged_producer) {
   std::vector<BlockId> branch;
   for (; node != nullptr && node->stage == NodeStage::kUnsaved && is_decided(node->connection);
        node = find_mutable_node(node->header.header.parent_id)) {
     const PublicKey& key = node->header.header.producer_key;
-    growth_limiter_.charge_header(now, growth_limiter_.has_header_quota(key) ? key : payer);
+    growth_limiter_.charge_header(now,
+                                  growth_limiter_.has_header_quota(key) ? key : charged_producer);
     node->stage = NodeStage::kDue;
     branch.push_back(node->header.block_id);
   }
@@ -238,7 +239,8 @@ void HeaderTree::set_connection(Node& node, Connection connection) {
   for (std::vector<const Node*> parents{&node}; !parents.empty();) {
     const BlockId parent_id = parents.back()->header.block_id;
     parents.pop_back();
-    if (parent_id == index_.get_root().block_id && connection != Connection::kConnected) continue;
+    if (parent_id == index_.get_checkpoint().block_id && connection != Connection::kConnected)
+      continue;
     for (Node* child : list_children(parent_id)) {
       if (child->requires_lookup || child->connection >= connection) continue;
       child->connection = connection;

@@ -117,7 +117,7 @@ class HeaderTree {
   std::optional<Connection> find_parent_connection(const Header& header) const;
   /// Also sets the descendants that inherit it.
   void set_connection(Node& node, Connection connection);
-  void mark_due(TimePoint now, Node* node, const PublicKey& payer);
+  void mark_due(TimePoint now, Node* node, const PublicKey& charged_producer);
   void start_lookups(StoreClient& store);
   /// nodes are the untracked ones.
   void release_nodes(TimePoint now, std::vector<Node*> nodes);

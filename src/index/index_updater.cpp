@@ -110,7 +110,7 @@ void IndexUpdater::set_outcome(const BlockEvent& event) {
   });
   tables_.insert_event(row->outcome_sequence, event.type, *row);
   offer_tip(*row);
-  // A former root has descendants that were delivered before it.
+  // A former checkpoint has descendants that were delivered before it.
   if (totals_.tip.block_id == row->block_id) move_tip(find_best_descendant(totals_.tip));
 }
 
@@ -131,8 +131,9 @@ void IndexUpdater::set_head(const BlockId& head_id, const std::optional<BlockId>
                                         to_hex(finalized->block_id), to_hex(head_id)));
   }
   // The best descendant of the previous head is also the best of any smaller subtree that has it.
-  const bool keeps_tip = is_on_main_chain(head) &&
-                         std::max(head.height, totals_.root.height) >= get_tip_ancestor().height;
+  const bool keeps_tip =
+      is_on_main_chain(head) &&
+      std::max(head.height, totals_.checkpoint.height) >= get_tip_ancestor().height;
   totals_.head = head;
   totals_.finalized = finalized;
   if (keeps_tip) return;
@@ -143,16 +144,16 @@ void IndexUpdater::set_head(const BlockId& head_id, const std::optional<BlockId>
 void IndexUpdater::reject_block(const BlockId& block_id) {
   const BlockRow row = get_known_row(block_id);
   const BlockReference tip_ancestor = get_tip_ancestor();
-  if (block_id == totals_.root.block_id ||
+  if (block_id == totals_.checkpoint.block_id ||
       (row.is_on_main_chain && row.height <= tip_ancestor.height)) {
     throw_decision_conflict(fmt::format(
         "block_id={} is the {} {} or its ancestor", to_hex(block_id),
         tip_ancestor == totals_.head ? "head" : "checkpoint", to_hex(tip_ancestor.block_id)));
   }
-  if (!row.is_rejected && may_precede_root(row.get_reference())) {
-    throw_decision_conflict(
-        fmt::format("block_id={} is or may be an ancestor of checkpoint={}:{}; prune it instead",
-                    to_hex(block_id), totals_.root.height, to_hex(totals_.root.block_id)));
+  if (!row.is_rejected && may_precede_checkpoint(row.get_reference())) {
+    throw_decision_conflict(fmt::format(
+        "block_id={} is or may be an ancestor of checkpoint={}:{}; prune it instead",
+        to_hex(block_id), totals_.checkpoint.height, to_hex(totals_.checkpoint.block_id)));
   }
   totals_.max_refused_height = std::max(totals_.max_refused_height, row.height);
   if (row.is_on_main_chain) move_tip({row.height - 1, row.parent_id});
@@ -171,8 +172,8 @@ void IndexUpdater::reject_block(const BlockId& block_id) {
   for (const BlockId& candidate_id : candidate_ids) offer_tip(get_known_row(candidate_id));
 }
 
-bool IndexUpdater::may_precede_root(const BlockReference& block) {
-  BlockReference ancestor = totals_.root;
+bool IndexUpdater::may_precede_checkpoint(const BlockReference& block) {
+  BlockReference ancestor = totals_.checkpoint;
   while (ancestor.height > block.height) {
     const std::optional<BlockRow> row = tables_.find_row(ancestor.block_id);
     if (!row) return true;
@@ -184,7 +185,7 @@ bool IndexUpdater::may_precede_root(const BlockReference& block) {
 void IndexUpdater::reject_subtree(const BlockRow& row) {
   const auto reject_row = [&](const BlockRow& descendant, std::uint64_t /*parent_height*/) {
     if (descendant.is_rejected || descendant.is_on_main_chain ||
-        descendant.block_id == totals_.root.block_id) {
+        descendant.block_id == totals_.checkpoint.block_id) {
       return false;
     }
     update_row(descendant, [](BlockRow& block) { block.is_rejected = true; });
@@ -243,40 +244,40 @@ void IndexUpdater::set_prune_height(std::uint64_t below_height) {
   }
 }
 
-void IndexUpdater::set_root(const BlockReference& root) {
-  if (root == totals_.root) return;
-  if (const auto row = find_entry_row(root.block_id); row && row->is_rejected) {
+void IndexUpdater::set_checkpoint(const BlockReference& checkpoint) {
+  if (checkpoint == totals_.checkpoint) return;
+  if (const auto row = find_entry_row(checkpoint.block_id); row && row->is_rejected) {
     throw_decision_conflict(fmt::format(
         "checkpoint={}:{} is a rejected block; start without it and undo the rejection first",
-        root.height, to_hex(root.block_id)));
+        checkpoint.height, to_hex(checkpoint.block_id)));
   }
-  const BlockReference previous_root = std::exchange(totals_.root, root);
+  const BlockReference previous_checkpoint = std::exchange(totals_.checkpoint, checkpoint);
   detached_ids_.clear();
-  revoke_invalid_verdicts(root.block_id);
-  if (previous_root.height > 0) revoke_invalid_verdicts(previous_root.block_id);
+  revoke_invalid_verdicts(checkpoint.block_id);
+  if (previous_checkpoint.height > 0) revoke_invalid_verdicts(previous_checkpoint.block_id);
 
-  const auto continues_root = [&](const BlockRow& child) {
-    return child.is_on_main_chain && child.height == root.height + 1;
+  const auto continues_checkpoint = [&](const BlockRow& child) {
+    return child.is_on_main_chain && child.height == checkpoint.height + 1;
   };
-  if (std::ranges::any_of(tables_.find_children(root.block_id), continues_root)) {
-    if (totals_.tip != previous_root) return;
-    // The marked blocks are only assumed to be the ancestors of the previous root.
-    const std::optional<BlockRow> row = find_entry_row(previous_root.block_id);
+  if (std::ranges::any_of(tables_.find_children(checkpoint.block_id), continues_checkpoint)) {
+    if (totals_.tip != previous_checkpoint) return;
+    // The marked blocks are only assumed to be the ancestors of the previous checkpoint.
+    const std::optional<BlockRow> row = find_entry_row(previous_checkpoint.block_id);
     if (row && row->state == BlockState::kDelivered) return;
-    if (totals_.finalized == previous_root) totals_.finalized.reset();
-    if (totals_.head == previous_root) totals_.head = totals_.finalized;
+    if (totals_.finalized == previous_checkpoint) totals_.finalized.reset();
+    if (totals_.head == previous_checkpoint) totals_.head = totals_.finalized;
     return move_tip(find_best_descendant(get_tip_ancestor()));
   }
-  move_tip(root);
-  if (totals_.finalized && !is_ancestor(*totals_.finalized, root)) totals_.finalized.reset();
-  if (totals_.head && !is_ancestor(*totals_.head, root)) totals_.head = totals_.finalized;
-  move_tip(find_best_descendant(root));
+  move_tip(checkpoint);
+  if (totals_.finalized && !is_ancestor(*totals_.finalized, checkpoint)) totals_.finalized.reset();
+  if (totals_.head && !is_ancestor(*totals_.head, checkpoint)) totals_.head = totals_.finalized;
+  move_tip(find_best_descendant(checkpoint));
 }
 
 void IndexUpdater::revoke_invalid_verdicts(const BlockId& parent_id) {
   std::optional<std::uint64_t> parent_height;
-  if (parent_id == totals_.root.block_id) {
-    parent_height = totals_.root.height;
+  if (parent_id == totals_.checkpoint.block_id) {
+    parent_height = totals_.checkpoint.height;
   } else if (const std::optional<BlockRow> parent = find_entry_row(parent_id)) {
     parent_height = parent->height;
   }
@@ -321,8 +322,8 @@ BlockRow IndexUpdater::get_known_row(const BlockId& block_id) {
 
 BlockReference IndexUpdater::get_delivered_block(std::string_view field_name,
                                                  const BlockId& block_id) {
-  if (block_id == totals_.root.block_id) return totals_.root;
-  // It may be a former root, which has no row.
+  if (block_id == totals_.checkpoint.block_id) return totals_.checkpoint;
+  // It may be a former checkpoint, which has no row.
   if (totals_.finalized && block_id == totals_.finalized->block_id) return *totals_.finalized;
   const std::optional<BlockRow> row = find_entry_row(block_id);
   const bool is_rejected = row && row->is_rejected;
@@ -330,25 +331,25 @@ BlockReference IndexUpdater::get_delivered_block(std::string_view field_name,
     throw_decision_conflict(fmt::format("{}={} is {}", field_name, to_hex(block_id),
                                         is_rejected ? "rejected" : "not delivered"));
   }
-  if (!row->is_on_main_chain && !is_ancestor(totals_.root, row->get_reference())) {
+  if (!row->is_on_main_chain && !is_ancestor(totals_.checkpoint, row->get_reference())) {
     throw_decision_conflict(fmt::format("{}={} is not on the chain of checkpoint={}:{}", field_name,
-                                        to_hex(block_id), totals_.root.height,
-                                        to_hex(totals_.root.block_id)));
+                                        to_hex(block_id), totals_.checkpoint.height,
+                                        to_hex(totals_.checkpoint.block_id)));
   }
   return row->get_reference();
 }
 
 bool IndexUpdater::is_on_main_chain(const BlockReference& block) {
-  if (block == totals_.root) return true;
+  if (block == totals_.checkpoint) return true;
   const std::optional<BlockRow> row = find_entry_row(block.block_id);
-  return row ? row->is_on_main_chain : block.height < totals_.root.height;
+  return row ? row->is_on_main_chain : block.height < totals_.checkpoint.height;
 }
 
 bool IndexUpdater::is_ancestor(const BlockReference& ancestor, BlockReference block) {
-  if (ancestor == BlockReference()) return true;  // The root before the first set_root.
+  if (ancestor == BlockReference()) return true;  // The checkpoint before the first set_checkpoint.
   while (block.height > ancestor.height) {
     const std::optional<BlockRow> row = find_entry_row(block.block_id);
-    if (!row || row->is_on_main_chain || block == totals_.root) {
+    if (!row || row->is_on_main_chain || block == totals_.checkpoint) {
       return is_on_main_chain(block) && is_on_main_chain(ancestor);
     }
     block = {block.height - 1, row->parent_id};
@@ -357,7 +358,8 @@ bool IndexUpdater::is_ancestor(const BlockReference& ancestor, BlockReference bl
 }
 
 BlockReference IndexUpdater::get_tip_ancestor() const {
-  return totals_.head && totals_.head->height > totals_.root.height ? *totals_.head : totals_.root;
+  return totals_.head && totals_.head->height > totals_.checkpoint.height ? *totals_.head
+                                                                          : totals_.checkpoint;
 }
 
 bool IndexUpdater::is_tip_candidate(const BlockRow& row) const {
@@ -386,7 +388,7 @@ void IndexUpdater::offer_tip(const BlockRow& row) {
 BlockReference IndexUpdater::find_best_descendant(const BlockReference& ancestor) {
   BlockReference best_block = ancestor;
   visit_descendants(ancestor, [&](const BlockRow& row, std::uint64_t parent_height) {
-    // A root with a wrong height has delivered children at wrong heights.
+    // A checkpoint with a wrong height has delivered children at wrong heights.
     if (row.state != BlockState::kDelivered || row.is_rejected || row.height != parent_height + 1) {
       return false;
     }
@@ -414,7 +416,7 @@ void IndexUpdater::move_tip(const BlockReference& tip) {
        row = find_entry_row(row->parent_id)) {
     set_mark(*row, false);
   }
-  // The previous main chain may have a gap below its root, which that loop does not cross.
+  // The previous main chain may have a gap below its checkpoint, which that loop does not cross.
   visit_descendants(fork_point, [&](const BlockRow& row, std::uint64_t /*parent_height*/) {
     if (row.is_on_main_chain) set_mark(row, false);
     return row.is_on_main_chain;

@@ -17,7 +17,8 @@ using DetachedBlockCache = std::set<BlockId>;
 /// Invariants:
 /// - The tip and its ancestors are marked as the main chain, and the finalized block and the head
 ///   are on it. An ancestry check therefore ends at the first main block.
-/// - Blocks below a raised root keep that mark, because the headers between them may be unknown.
+/// - Blocks below a raised checkpoint keep that mark, because the headers between them may be
+///   unknown.
 /// - Every descendant of a rejected block is rejected, and none of them is on the main chain.
 class IndexUpdater {
  public:
@@ -32,7 +33,7 @@ class IndexUpdater {
   void reject_block(const BlockId& block_id);
   void undo_rejection(const BlockId& block_id);
   void set_prune_height(std::uint64_t below_height);
-  void set_root(const BlockReference& root);
+  void set_checkpoint(const BlockReference& checkpoint);
   /// Marks one batch of garbage as deleted, and returns the blocks whose contents to remove.
   std::vector<BlockId> release_garbage();
 
@@ -45,8 +46,9 @@ class IndexUpdater {
   bool add_held_block(const SignedHeader& header);
   void restore_block(const BlockRow& row, const SignedHeader& header);
   void set_outcome(const BlockEvent& event);
-  /// Returns false if the headers from the root down to the block's height lead to another block.
-  bool may_precede_root(const BlockReference& block);
+  /// Returns false if the headers from the checkpoint down to the block's height lead to another
+  /// block.
+  bool may_precede_checkpoint(const BlockReference& block);
   void reject_subtree(const BlockRow& row);
   /// The blocks keep their outcome_sequence, so that the same verdict causes no second event.
   void revoke_invalid_verdicts(const BlockId& parent_id);
@@ -59,7 +61,7 @@ class IndexUpdater {
   bool is_on_main_chain(const BlockReference& block);
   /// A block counts as its own ancestor. Both blocks are delivered.
   bool is_ancestor(const BlockReference& ancestor, BlockReference block);
-  /// Returns the block from which the tip must descend: the higher of the head and the root.
+  /// Returns the block from which the tip must descend: the higher of the head and the checkpoint.
   BlockReference get_tip_ancestor() const;
   bool is_tip_candidate(const BlockRow& row) const;
   bool is_better_tip(const BlockRow& row, const BlockReference& tip);

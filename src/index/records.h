@@ -9,9 +9,9 @@ constexpr std::string_view kProducersRecord = "producers";
 constexpr std::string_view kCursorsRecord = "peer_cursors";
 constexpr std::string_view kHeaderCursorsRecord = "peer_header_cursors";
 constexpr std::string_view kAddressBookRecord = "address_book";
-/// The root of a store from before BlockStore::set_root.
+/// The checkpoint in a store from before BlockStore::set_checkpoint.
 constexpr std::string_view kCheckpointRecord = "checkpoint";
-/// The latest former root above which a block was delivered.
+/// The latest former checkpoint above which a block was delivered.
 constexpr std::string_view kConfirmedCheckpointRecord = "confirmed_checkpoint";
 /// The result of GrowthLimiter::poll_record.
 constexpr std::string_view kGrowthLevelsRecord = "growth_levels";
@@ -29,13 +29,13 @@ BlockReference parse_checkpoint_record(ByteSpan record, const Hash& chain_id);
 /// Returns HEIGHT:ID.
 std::string format_checkpoint(const BlockReference& checkpoint);
 
-/// Sets the store's root, and returns the state for a BlockIndex. The root is checkpoint, or else
-/// the saved root. A saved root above which nothing is delivered is unconfirmed: any checkpoint can
-/// replace it, and without one it is removed if a held block contradicts it. Throws InputError if
-/// checkpoint contradicts its index entry, or replaces a confirmed root without raising it, which
-/// would deliver blocks after their descendants.
+/// Sets the store's checkpoint, and returns the state for a BlockIndex. It is
+/// configured_checkpoint, or else the saved checkpoint. A saved checkpoint above which nothing is
+/// delivered is unconfirmed: any checkpoint can replace it, and without one it is removed if a held
+/// block contradicts it. Throws InputError if checkpoint contradicts its index entry, or replaces a
+/// confirmed checkpoint without raising it, which would deliver blocks after their descendants.
 StoredState load_index_state(BlockStore& store, const Hash& chain_id,
-                             const std::optional<BlockReference>& checkpoint,
+                             const std::optional<BlockReference>& configured_checkpoint,
                              std::size_t max_event_count);
 
 }  // namespace blockrelay

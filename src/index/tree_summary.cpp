@@ -42,10 +42,10 @@ TreeSummary read_tree_summary(BlockStore& store, const IndexTotals& totals,
   }
   for (auto& [block, gap] : summary.gaps) {
     const std::optional<StoredBlock> entry = store.find_entry(block.block_id);
-    gap.has_header = entry || block == totals.root || store.find_header(block.block_id);
-    gap.is_needed = entry
-                        ? entry->availability == Availability::kAbsent
-                        : block.height >= totals.prune_height && block.height > totals.root.height;
+    gap.has_header = entry || block == totals.checkpoint || store.find_header(block.block_id);
+    gap.is_needed =
+        entry ? entry->availability == Availability::kAbsent
+              : block.height >= totals.prune_height && block.height > totals.checkpoint.height;
   }
   return summary;
 }

@@ -38,10 +38,11 @@ TreeSummary read_tree_summary(BlockStore& store, const IndexTotals& totals,
 /// the number of rows that it has read to row_count.
 bool is_branch_excluded(BlockStore& store, BlockReference parent, std::size_t& row_count);
 
-/// Returns the higher of the finalized block and the root.
+/// Returns the higher of the finalized block and the checkpoint.
 inline const BlockReference& get_required_block(const IndexTotals& totals) {
-  return totals.finalized && totals.finalized->height > totals.root.height ? *totals.finalized
-                                                                           : totals.root;
+  return totals.finalized && totals.finalized->height > totals.checkpoint.height
+             ? *totals.finalized
+             : totals.checkpoint;
 }
 
 }  // namespace blockrelay

@@ -68,9 +68,9 @@ void EngineMonitor::handle_refusal(TimePoint, const SignedHeader& header, Refusa
                              {"producer_key", to_hex(header.header.producer_key)}});
 }
 
-void EngineMonitor::handle_false_delta(TimePoint, const PublicKey& producer_key,
-                                       const BlockId& block_id, std::string_view reason) {
-  logger_.write_limited_log(LogSeverity::kWarning, "false delta discarded",
+void EngineMonitor::handle_invalid_delta(TimePoint, const PublicKey& producer_key,
+                                         const BlockId& block_id, std::string_view reason) {
+  logger_.write_limited_log(LogSeverity::kWarning, "invalid delta discarded",
                             {{"reason", std::string(reason)},
                              {"block_id", to_hex(block_id)},
                              {"producer_key", to_hex(producer_key)}});

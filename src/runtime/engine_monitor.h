@@ -42,8 +42,8 @@ class EngineMonitor final : public EngineObserver {
   }
   void handle_block_summary(const BlockSummary& summary) override;
   void handle_refusal(TimePoint now, const SignedHeader& header, RefusalReason reason) override;
-  void handle_false_delta(TimePoint now, const PublicKey& producer_key, const BlockId& block_id,
-                          std::string_view reason) override;
+  void handle_invalid_delta(TimePoint now, const PublicKey& producer_key, const BlockId& block_id,
+                            std::string_view reason) override;
   void handle_ban(TimePoint now, const PeerInfo& peer, std::string_view reason) override;
   void handle_disconnect(TimePoint now, const PeerInfo& peer, std::string_view reason) override;
   void handle_save_failure(TimePoint now, std::string_view message) override;

@@ -192,9 +192,9 @@ void DiskBlockStore::set_prune_height(std::uint64_t below_height) {
   has_new_prune_ = !is_undo;
 }
 
-void DiskBlockStore::set_root(const BlockReference& root) {
+void DiskBlockStore::set_checkpoint(const BlockReference& checkpoint) {
   get_writer().update_index(UpdateKind::kReclaim,
-                            [&](IndexUpdater& updater) { updater.set_root(root); });
+                            [&](IndexUpdater& updater) { updater.set_checkpoint(checkpoint); });
 }
 
 bool DiskBlockStore::collect_garbage() {

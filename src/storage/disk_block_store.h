@@ -33,7 +33,7 @@ class DiskBlockStore final : public IndexReader {
   void reject_block(const BlockId& block_id) override;
   void undo_rejection(const BlockId& block_id) override;
   void set_prune_height(std::uint64_t below_height) override;
-  void set_root(const BlockReference& root) override;
+  void set_checkpoint(const BlockReference& checkpoint) override;
   bool collect_garbage() override;
   void write_record(std::string_view name, ByteSpan value) override;
   void append_to_record(std::string_view name, ByteSpan bytes) override;

@@ -111,7 +111,7 @@ IndexTotals read_index_totals(Database& database) {
           .waiting_count = query.get_integer(7),
           .list_bytes = query.get_integer(8),
           .prune_height = query.get_integer(16),
-          .root = get_optional_reference(query, 9).value_or(BlockReference()),
+          .checkpoint = get_optional_reference(query, 9).value_or(BlockReference()),
           .head = get_optional_reference(query, 11),
           .finalized = get_optional_reference(query, 13)};
 }
@@ -137,9 +137,10 @@ void write_index_totals(Database& database, const IndexTotals& totals) {
   database.run_update(
       "UPDATE decisions SET root_height = ?, root_id = ?, head_height = ?, head_id = ?,"
       " finalized_height = ?, finalized_id = ?, max_refused_height = ?",
-      totals.root.height, totals.root.block_id, totals.head.value_or(BlockReference()).height,
-      get_optional_id(totals.head), totals.finalized.value_or(BlockReference()).height,
-      get_optional_id(totals.finalized), totals.max_refused_height);
+      totals.checkpoint.height, totals.checkpoint.block_id,
+      totals.head.value_or(BlockReference()).height, get_optional_id(totals.head),
+      totals.finalized.value_or(BlockReference()).height, get_optional_id(totals.finalized),
+      totals.max_refused_height);
   database.run_update("UPDATE pruning SET below_height = ?", totals.prune_height);
 }
 

@@ -19,7 +19,7 @@ Bytes build_announcement_message(const Announcement& announcement) {
   writer.write_bytes(compute_stream_id(announcement));
   writer.write_integer(announcement.uplink_kilobytes_per_second);
   writer.write_bytes(announcement.sample_hash);
-  writer.write_varint(announcement.uses_standing_trees);
+  writer.write_varint(announcement.uses_precomputed_trees);
   return message;
 }
 
@@ -68,7 +68,7 @@ void write_announcement(WireWriter& writer, const Announcement& announcement) {
   write_stream_layout(writer, announcement);
   writer.write_varint(announcement.uplink_kilobytes_per_second);
   writer.write_bytes(announcement.sample_hash);
-  writer.write_varint(announcement.uses_standing_trees);
+  writer.write_varint(announcement.uses_precomputed_trees);
   writer.write_bytes(announcement.signature);
 }
 
@@ -85,8 +85,8 @@ Announcement read_announcement(WireReader& reader) {
   layout.manifest_hash = reader.read_array<sizeof(Hash)>("manifest_hash");
   announcement.uplink_kilobytes_per_second = reader.read_varint("uplink_rate", UINT32_MAX);
   announcement.sample_hash = reader.read_array<sizeof(Hash)>("sample_hash");
-  announcement.uses_standing_trees = reader.read_varint(
-      "uses_standing_trees", compute_geometry(announcement).stripe_count == kMaxStripeCount);
+  announcement.uses_precomputed_trees = reader.read_varint(
+      "uses_precomputed_trees", compute_geometry(announcement).stripe_count == kMaxStripeCount);
   announcement.signature = reader.read_array<sizeof(Signature)>("stream_signature");
   return announcement;
 }

@@ -17,8 +17,8 @@ struct Announcement {
   std::uint32_t uplink_kilobytes_per_second = 0;
   /// The SHA-256 of the sample datagram's payload, or zero if the stream has none.
   Hash sample_hash{};
-  /// The stream starts with the subscriptions of the producer's standing trees.
-  bool uses_standing_trees = false;
+  /// The stream starts with the subscriptions of the producer's precomputed trees.
+  bool uses_precomputed_trees = false;
   AnnouncedCode code = AnnouncedCode::kReedSolomon;
   /// By the header's stream_key, over the stream ID and the fields above that the ID omits.
   Signature signature{};

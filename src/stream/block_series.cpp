@@ -31,8 +31,9 @@ bool BlockSeries::is_member(TimePoint now, const Announcement& announcement,
                             bool is_producer) const {
   const Header& header = announcement.signed_header.header;
   const StreamEntry* entry = streams_.find_entry(header.parent_id);
-  if (header.parent_id != last_block_id_ || entry == nullptr || announcement.uses_standing_trees ||
-      !is_whole_block(announcement) || !is_last_block_large_) {
+  if (header.parent_id != last_block_id_ || entry == nullptr ||
+      announcement.uses_precomputed_trees || !is_whole_block(announcement) ||
+      !is_last_block_large_) {
     return false;
   }
   const StreamState& parent = entry->stream->get_state();

@@ -10,8 +10,8 @@ namespace blockrelay {
 /// - Each block of one producer's chain adds its nominal duration to a leaky bucket. A series
 ///   starts once that has grown over several blocks, and ends when it is empty. Rationale: a series
 ///   takes longer for one block, and each change between the two costs a pause.
-/// - The producer announces a member without standing trees. Each relay decides by its own bucket,
-///   because the two kinds of stream interoperate.
+/// - The producer announces a member without precomputed trees. Each relay decides by its own
+///   bucket, because the two kinds of stream interoperate.
 /// - A block with a known competitor joins no series. Rationale: all members would wait for it.
 class BlockSeries {
  public:

@@ -28,12 +28,12 @@ void BlockStream::start_encoding(JobRunner& job_runner,
   }
 }
 
-void BlockStream::add_link(TimePoint now, LinkId link_id, const StandingLink& standing) {
+void BlockStream::add_link(TimePoint now, LinkId link_id, const PrecomputedLink& precomputed) {
   StreamLink& link = state_.links.emplace_back(StreamLink{.link_id = link_id});
   link.has_timed_out = link.is_suspect = peer_history_.is_suspect(link_id);
   link.is_late = now > state_.start_time;
   links_by_id_.emplace(link_id, &link);
-  planner_.add_link(now, link, standing);
+  planner_.add_link(now, link, precomputed);
 }
 
 void BlockStream::remove_link(TimePoint now, LinkId link_id) {

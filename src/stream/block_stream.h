@@ -35,7 +35,7 @@ class BlockStream {
   /// Call once, at the producer.
   void start_encoding(JobRunner& job_runner, const std::shared_ptr<const BlockEncoder>& encoder,
                       const SigningKey& stream_key);
-  void add_link(TimePoint now, LinkId link_id, const StandingLink& standing = {});
+  void add_link(TimePoint now, LinkId link_id, const PrecomputedLink& precomputed = {});
   void remove_link(TimePoint now, LinkId link_id);
   bool has_link(LinkId link_id) const { return links_by_id_.contains(link_id); }
 

@@ -122,9 +122,9 @@ void DemandTracker::update_expected_counts() {
       kOutlierFactor * std::max(median_need, usual_need) + 2 * deviation + 4 * kMaxStripeCount;
   is_outlier_ = get_required_body_symbol_count() > max_need;
   // The stripes of one or two parents arrive together.
-  const bool is_even = state_.announcement.uses_standing_trees || state_.links.size() <= 2;
+  const bool is_even = state_.announcement.uses_precomputed_trees || state_.links.size() <= 2;
   const double redundancy =
-      state_.segment ? 1 : (is_even ? kStandingManifestRedundancy : kManifestRedundancy);
+      state_.segment ? 1 : (is_even ? kPrecomputedManifestRedundancy : kManifestRedundancy);
   const double manifest_count =
       std::min(state_.surplus_factor * redundancy * rows.manifest,
                kExactSubscription * rows.manifest + kMaxRedundantManifestSymbolCount);
@@ -150,10 +150,10 @@ void DemandTracker::set_manifest_limits() {
   }
   const double factor = needs_manifest() && !state_.is_background ? kManifestExtensionFactor : 0;
   visit_stripes(stripes, [&](std::uint32_t stripe) {
-    const double earned_factor =
+    const double quota_factor =
         factor * state_.symbols.get_stripe_held_count(stripe) / expected_counts.get_sum();
     limits_[get_substream(StreamObject::kManifest, stripe)] =
-        std::min<double>(std::ceil(std::max(1.0, earned_factor) * expected_counts.manifest),
+        std::min<double>(std::ceil(std::max(1.0, quota_factor) * expected_counts.manifest),
                          state_.max_position_counts.manifest);
   });
 }

@@ -9,7 +9,7 @@ namespace blockrelay {
 /// - The body's deficit, estimated or known, is divided among the stripes, from the position that
 ///   each has reached. Rationale: any symbols decode, so an early stripe replaces a late one
 ///   without a timeout, and all stripes end when the node completes instead of a round trip later.
-/// - A stripe earns a longer manifest with the symbols that it delivers. Rationale: the match needs
+/// - A stripe's manifest quota grows with the symbols that it delivers. Rationale: the match needs
 ///   the manifest long before the body's end, and no claim can prevent this extension.
 /// - While the producer's next stream waits, each stripe carries only an equal share of the need,
 ///   unless this one stalls. Rationale: a surplus symbol would displace one of that stream.

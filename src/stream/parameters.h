@@ -62,9 +62,9 @@ constexpr double kExactSubscription = 1.02;
 // Subscription limits. Higher values cost surplus symbols; lower values cost round trips.
 /// Requested symbols over missing symbols.
 constexpr double kOverSubscription = 1.2;
-/// Replace that factor for the manifest. The stripes of standing trees arrive more evenly.
+/// Replace that factor for the manifest. The stripes of precomputed trees arrive more evenly.
 constexpr double kManifestRedundancy = 1.4;
-constexpr double kStandingManifestRedundancy = 1.1;
+constexpr double kPrecomputedManifestRedundancy = 1.1;
 /// Bounds that redundancy beyond kExactSubscription. It saves a fixed time, which is not worth a
 /// share of a long manifest.
 constexpr double kMaxRedundantManifestSymbolCount = 170;
@@ -91,20 +91,21 @@ constexpr double kOutlierFactor = 2.5;
 // Parents and roots.
 /// The stripes that a peer gets before it has delivered a symbol. Higher values save a round trip
 /// when one peer has many stripes first, and let a false offer delay more of them.
-constexpr std::uint32_t kUnearnedStripeCount = 3;
+constexpr std::uint32_t kInitialStripeQuota = 3;
 /// The weight of a new parent's queue, which its other neighbours are about to lengthen too.
 constexpr int kSwitchQueueWeight = 2;
 /// The weight of a standing queue on a root's link. It delays the whole stripe, and the flow that
 /// keeps it filled takes half of the uplink.
 constexpr int kRootQueueWeight = 4;
-/// The latency that one stripe is worth, as a root's load or as a peer's debt (see PeerHistory).
+/// The latency that one stripe is worth, as a root's load or as a peer's failure score (see
+/// PeerHistory).
 constexpr double kStripeCostMs = 80;
 /// A downlink is the bottleneck if it has been full below this multiple of the stream's rate.
 constexpr double kBottleneckRateFactor = 1.2;
 /// Bounds how long after the announcement a claimed path can make a node wait for a stripe.
-constexpr Duration kMaxStandingDelay = 250ms;
+constexpr Duration kMaxPrecomputedDelay = 250ms;
 
-// Standing trees.
+// Precomputed trees.
 /// Shorter rounds and more moves converge sooner, but cost idle traffic and overshoot.
 constexpr Duration kTreeRoundInterval = 80ms;
 constexpr std::uint32_t kTreeMovePercent = 12;
@@ -116,11 +117,11 @@ constexpr Duration kMinTreeAge = 1300ms;
 constexpr double kTreeUplinkShare = 0.0065;
 constexpr double kTreeReferenceUplinkRate = 6.25e6;
 constexpr Duration kTreeBudgetPeriod = 30s;
-/// The price of a parent whose uplink is just fully used. Higher values trade path latency for
+/// The load cost of a parent whose uplink is just fully used. Higher values trade path latency for
 /// shorter queues.
-constexpr double kTreePriceMs = 25;
+constexpr double kLoadCostMs = 25;
 /// More stripes from one parent shorten paths, and make that parent's failure cost more.
-constexpr int kMaxStandingStripeCount = 8;
+constexpr int kMaxPrecomputedStripeCount = 8;
 
 // Holders as sources.
 /// A smaller body spreads within a round trip of its first holders, so they would add only

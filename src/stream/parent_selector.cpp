@@ -6,12 +6,12 @@
 
 namespace blockrelay {
 
-void ParentSelector::set_standing_parent(TimePoint now, std::uint32_t stripe, StreamLink& link,
-                                         Duration delay) {
+void ParentSelector::set_precomputed_parent(TimePoint now, std::uint32_t stripe, StreamLink& link,
+                                            Duration delay) {
   set_parent(now, stripe, link);
-  standing_ |= 1U << stripe;
-  routes_[stripe].data_deadline =
-      now + std::min(delay, kMaxStandingDelay) + kLatencyMargin + 3 * state_.get_tick_interval(now);
+  precomputed_ |= 1U << stripe;
+  routes_[stripe].data_deadline = now + std::min(delay, kMaxPrecomputedDelay) + kLatencyMargin +
+                                  3 * state_.get_tick_interval(now);
   if (delay < 0ms) overdue_ |= 1U << stripe;
 }
 
@@ -22,7 +22,7 @@ void ParentSelector::handle_offers(TimePoint now, StreamLink& link) {
   if (candidates == 0) return;
   // The first stripe differs among links, so that false offers do not all delay the same stripes.
   const std::uint32_t stripe_count = state_.geometry.stripe_count;
-  for (std::uint32_t step = 0; step < stripe_count && has_earned_another_stripe(link); ++step) {
+  for (std::uint32_t step = 0; step < stripe_count && is_below_stripe_quota(link); ++step) {
     const std::uint32_t stripe = (link.rtt / 1us + step) % stripe_count;
     if (!has_stripe(candidates, stripe)) continue;
     state_.segment ? accept_segment_offer(now, stripe, link) : accept_offer(now, stripe, link);
@@ -132,9 +132,9 @@ void ParentSelector::check_route(TimePoint now, std::uint32_t stripe) {
     parent.has_timed_out = true;
     parent.failed_stripes |= 1U << stripe;
   }
-  if ((parent.has_timed_out || has_stripe(standing_ | state_.accepted_stripes, stripe)) &&
+  if ((parent.has_timed_out || has_stripe(precomputed_ | state_.accepted_stripes, stripe)) &&
       !has_stripe(state_.symbols.get_nonempty_stripes(), stripe)) {
-    parent.failed_stripes |= standing_ & 1U << stripe;
+    parent.failed_stripes |= precomputed_ & 1U << stripe;
     overdue_ |= 1U << stripe;
   }
 }
@@ -184,13 +184,13 @@ void ParentSelector::fill_status(const StreamLink& link, StreamStatus& status) c
 void ParentSelector::set_parent(TimePoint now, std::uint32_t stripe, StreamLink& link) {
   if (StreamLink* previous = routes_[stripe].parent) {
     previous->parent_stripes &= ~(1U << stripe);
-    previous->failed_stripes |= standing_ & 1U << stripe;
+    previous->failed_stripes |= precomputed_ & 1U << stripe;
   }
   routes_[stripe] = {&link, now + link.rtt + kLatencyMargin};
   reset_subscriptions(1U << stripe);
   link.parent_stripes |= 1U << stripe;
   routed_ |= 1U << stripe;
-  standing_ &= ~(1U << stripe);
+  precomputed_ &= ~(1U << stripe);
   overdue_ &= ~(1U << stripe);
 }
 
@@ -226,13 +226,13 @@ std::uint32_t ParentSelector::get_lead(const StreamLink& link, std::uint32_t str
   return lead;
 }
 
-bool ParentSelector::has_earned_another_stripe(const StreamLink& link) const {
+bool ParentSelector::is_below_stripe_quota(const StreamLink& link) const {
   const std::uint32_t symbols_per_stripe =
       1 + state_.expected_position_counts.get_sum() / (2 * kMaxStripeCount);
   // A peer is not charged for stripes that it lacks itself, and a stalled node tries further ones.
   const StripeMask charged = link.parent_stripes & ~(link.has_timed_out ? 0 : overdue_);
   return static_cast<std::uint32_t>(std::popcount(charged)) <
-         kUnearnedStripeCount + retry_count_ +
+         kInitialStripeQuota + retry_count_ +
              std::max(link.delivered_symbol_count, link.sequence_symbol_count) / symbols_per_stripe;
 }
 
@@ -260,7 +260,7 @@ void ParentSelector::move_stripe_to_holder(TimePoint now) {
       const int stripe_count = std::popcount(link.parent_stripes);
       if (!status.is_complete || status.is_producer || link.has_timed_out ||
           status.held_counts[substream] < limit + kBatchSymbolCount ||
-          stripe_count >= kMaxHolderStripeCount || !has_earned_another_stripe(link)) {
+          stripe_count >= kMaxHolderStripeCount || !is_below_stripe_quota(link)) {
         continue;
       }
       const double gain_s =
@@ -278,7 +278,7 @@ void ParentSelector::move_stripe_to_holder(TimePoint now) {
   });
   if (best_link == nullptr) return;
   // The previous parent has not failed.
-  standing_ &= ~(1U << best_stripe);
+  precomputed_ &= ~(1U << best_stripe);
   set_parent(now, best_stripe, *best_link);
   subscriptions_[get_substream(StreamObject::kBody, best_stripe)] = {.begin = best_begin};
   const std::uint32_t manifest_substream = get_substream(StreamObject::kManifest, best_stripe);
@@ -304,7 +304,7 @@ bool ParentSelector::switch_best_stripe(TimePoint now, StripeMask candidates) {
     }
     for (StreamLink& link : state_.links) {
       const std::uint32_t lead = get_lead(link, stripe);
-      if (lead == 0 || &link == parent || !has_earned_another_stripe(link)) continue;
+      if (lead == 0 || &link == parent || !is_below_stripe_quota(link)) continue;
       // The claims of a peer that has timed out count for nothing, however large they are.
       const Duration lead_time =
           link.has_timed_out ? -kDataTimeout : lead * state_.position_interval;

@@ -5,14 +5,13 @@
 
 namespace blockrelay {
 
-/// - A standing parent keeps its stripe unless the first symbol is overdue.
+/// - A precomputed parent keeps its stripe unless the first symbol is overdue.
 /// - Otherwise the first peer to offer or send a stripe becomes its parent. Rationale: a node
 ///   has a parent before it has children, so the initial trees have no cycle.
 /// - A stripe whose first symbol is overdue goes to the next peer that holds and offers it.
 /// - A stripe that is not arriving moves to a peer whose lead outweighs that peer's queue and RTT.
 ///   This one rule repairs congestion, withholding, crashes and cycles.
-/// - A peer's claims win it kUnearnedStripeCount stripes. Each further stripe is earned by
-///   delivered symbols.
+/// - A peer's stripe quota is kInitialStripeQuota. Only delivered symbols raise it.
 /// - An overloaded node keeps each parent that responds. Rationale: a lead then mostly shows which
 ///   process ran last, and the duplicates of a switch add to the load.
 /// - While its deficit would last several round trips, a node moves even arriving stripes to peers
@@ -32,7 +31,8 @@ class ParentSelector {
 
   /// delay is the expected time until the stripe's first symbol. It is negative if the parent
   /// claims a shorter path than the announcement took, and the stripe is then overdue at once.
-  void set_standing_parent(TimePoint now, std::uint32_t stripe, StreamLink& link, Duration delay);
+  void set_precomputed_parent(TimePoint now, std::uint32_t stripe, StreamLink& link,
+                              Duration delay);
   void handle_offers(TimePoint now, StreamLink& link);
   /// Call for the first symbol of a stripe, which implies an offer.
   void handle_first_symbol(TimePoint now, StreamLink& link, std::uint32_t stripe);
@@ -70,7 +70,7 @@ class ParentSelector {
   bool is_kept_under_saturation(TimePoint now, std::uint32_t stripe) const;
   /// Returns how many more of the stripe's requested symbols the peer claims to hold.
   std::uint32_t get_lead(const StreamLink& link, std::uint32_t stripe) const;
-  bool has_earned_another_stripe(const StreamLink& link) const;
+  bool is_below_stripe_quota(const StreamLink& link) const;
   void move_stripe_to_holder(TimePoint now);
   /// Returns whether a stripe has moved.
   bool switch_best_stripe(TimePoint now, StripeMask candidates);
@@ -92,8 +92,8 @@ class ParentSelector {
   StripeMask routed_ = 0;
   /// Routed stripes whose parent has missed its deadline. They accept offers again.
   StripeMask overdue_ = 0;
-  /// The stripes that still have their standing parent.
-  StripeMask standing_ = 0;
+  /// The stripes that still have their precomputed parent.
+  StripeMask precomputed_ = 0;
   std::array<Route, kMaxStripeCount> routes_;
   /// The ends are the DemandTracker's.
   std::array<Subscription, kSubstreamCount> subscriptions_;

@@ -8,7 +8,7 @@ namespace blockrelay {
 
 void ParentSelector::accept_segment_offer(TimePoint now, std::uint32_t stripe, StreamLink& link) {
   const bool is_overused =
-      state_.links.size() > 3 && std::popcount(link.parent_stripes) >= kMaxStandingStripeCount;
+      state_.links.size() > 3 && std::popcount(link.parent_stripes) >= kMaxPrecomputedStripeCount;
   // A root that waited would delay its stripe for every node.
   if (link.is_silent || (!link.is_producer() && (is_overused || !state_.segment->accepts_offers)))
     return;
@@ -97,7 +97,7 @@ void ParentSelector::move_late_stripe(TimePoint now, std::uint32_t stripe) {
   for (StreamLink& link : state_.links) {
     if (&link == parent || link.is_silent || get_lead(link, stripe) == 0 ||
         lateness < kSwitchQueueWeight * (link.peer_status.queue_ms * 1ms) ||
-        !has_earned_another_stripe(link)) {
+        !is_below_stripe_quota(link)) {
       continue;
     }
     const Duration cost = get_cost(link, link.rtt + (link.has_timed_out ? kAvoidanceDuration : 0s));

@@ -119,7 +119,7 @@ void Preannouncements::transfer_routes(TimePoint now, BlockStream& stream) {
   if (entry == nullptr || entry->successor || state.is_background) return;
   entry->successor = state.handle;
   const StreamState& previous = entry->stream->get_state();
-  if (state.segment || state.announcement.uses_standing_trees ||
+  if (state.segment || state.announcement.uses_precomputed_trees ||
       state.geometry.stripe_count < kMaxStripeCount || state.is_producer != previous.is_producer) {
     return entry->peer_handles.clear();
   }

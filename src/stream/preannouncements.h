@@ -1,7 +1,7 @@
 // The offers and subscriptions that precede a block's stream.
 #pragma once
 
-#include "stream/standing_trees.h"
+#include "stream/precomputed_trees.h"
 #include "stream/stream_table.h"
 
 namespace blockrelay {
@@ -11,7 +11,8 @@ constexpr WireVersion kMinPreannouncementWireVersion = 3;
 /// A producer preannounces a block while it still reads and hashes the list. The preannouncement is
 /// a stream without symbols, whose routes the block's stream then inherits. Rationale: the round
 /// trip from an offer to its subscription overlaps the hashing, and fewer symbols are sent unasked.
-/// Like a standing tree, it is only an initial state, so a false or lost one never costs a block.
+/// Like a precomputed tree, it is only an initial state, so a false or lost one never costs a
+/// block.
 class Preannouncements {
  public:
   /// Limit what faulty producers can make a node do. A slower upload gains nothing.
@@ -23,7 +24,7 @@ class Preannouncements {
       TimePoint now, const Announcement&, Duration announcement_latency, SymbolSink* sink)>;
 
   /// The references must outlive this object.
-  Preannouncements(const Transport& transport, const StandingTrees& trees, StreamTable& streams,
+  Preannouncements(const Transport& transport, const PrecomputedTrees& trees, StreamTable& streams,
                    StreamFactory create_stream)
       : transport_(transport),
         trees_(trees),
@@ -71,7 +72,7 @@ class Preannouncements {
                    SymbolSink* sink);
 
   const Transport& transport_;
-  const StandingTrees& trees_;
+  const PrecomputedTrees& trees_;
   StreamTable& streams_;
   const StreamFactory create_stream_;
   std::optional<ProducerContext> context_;

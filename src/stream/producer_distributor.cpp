@@ -22,7 +22,7 @@ class ProducerDistributor final : public Distributor {
   void plan_flows(TimePoint now, std::size_t queued_symbol_count,
                   std::vector<Flow>& flows) override {
     if (state_.links.empty()) return;
-    if (!std::exchange(has_started_, true)) adopt_standing_roots(now);
+    if (!std::exchange(has_started_, true)) adopt_precomputed_roots(now);
     update_confirmations(now);
     if (state_.segment) return plan_segment_flows(now, queued_symbol_count, flows);
     // All failures are recorded first, so that no stalled stripe moves to another one's root.
@@ -155,7 +155,7 @@ class ProducerDistributor final : public Distributor {
            stripe.majority_count * state_.position_interval;
   }
 
-  void adopt_standing_roots(TimePoint now) {
+  void adopt_precomputed_roots(TimePoint now) {
     for (const StreamLink& link : state_.links) {
       visit_stripes(link.offered, [&](std::uint32_t stripe) { record_root(now, stripe, link); });
     }

@@ -103,7 +103,7 @@ class RelayDistributor final : public Distributor {
     double budget = state_.get_capacity();
     const StripeMask available = state_.symbols.get_nonempty_stripes() | state_.accepted_stripes;
     for (StreamLink& link : state_.links) {
-      // A standing subscription uses no uplink until its stripe arrives.
+      // A precomputed subscription uses no uplink until its stripe arrives.
       const StripeMask served = link.peer_status.subscribed & available;
       if (!state_.is_excessive_subscriber(link)) budget -= std::popcount(served);
       visit_stripes(link.get_unanswered_offers(), [&](std::uint32_t stripe) {

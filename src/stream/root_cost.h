@@ -1,4 +1,4 @@
-// Which peer a producer prefers as a stripe's root, in standing trees and during a stream.
+// Which peer a producer prefers as a stripe's root, in precomputed trees and during a stream.
 #pragma once
 
 #include <algorithm>

@@ -9,7 +9,7 @@ namespace blockrelay {
 namespace {
 
 /// Returns the symbols that the node has yet to send to the peer, or probably will have to.
-double count_owed_symbols(const StreamState& state, const StreamLink& link) {
+double count_unsent_symbols(const StreamState& state, const StreamLink& link) {
   if (link.is_silent || state.is_excessive_subscriber(link)) return 0;
   double subscribed_count = 0;
   visit_substreams(link.peer_status.subscribed, [&](std::uint32_t substream) {
@@ -187,12 +187,13 @@ double SegmentSequence::compute_offer_budget() {
   const double window = state.uplink_rate * to_seconds(kOfferWindow) / kSymbolWireBytes;
   for (const Member& member : members_) {
     for (const StreamLink& link : member.get_state().links)
-      get_peer(link.link_id).owed_symbol_count += count_owed_symbols(member.get_state(), link);
+      get_peer(link.link_id).unsent_symbol_count += count_unsent_symbols(member.get_state(), link);
   }
   double budget = window;
   for (Peer& peer : peers_) {
-    peer.excess_symbol_count = std::max(0.0, peer.owed_symbol_count - kMaxPeerWindowShare * window);
-    budget -= peer.owed_symbol_count - peer.excess_symbol_count;
+    peer.excess_symbol_count =
+        std::max(0.0, peer.unsent_symbol_count - kMaxPeerWindowShare * window);
+    budget -= peer.unsent_symbol_count - peer.excess_symbol_count;
   }
   return budget;
 }

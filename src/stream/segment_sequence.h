@@ -10,7 +10,7 @@ namespace blockrelay {
 /// - All segments have one send order: a symbol's nominal time within the list, plus a multiple of
 ///   its path. Rationale: the first copies of a segment must not wait for the last copies of the
 ///   previous one.
-/// - A relay offers stripes in that order, while it owes its subscribers less than its uplink sends
+/// - A relay offers stripes in that order, while its unsent symbols are fewer than its uplink sends
 ///   in about kOfferWindow. Rationale: each uplink then takes work at the rate at which it finishes
 ///   it.
 /// - What a peer has delivered or failed to deliver counts for all segments, also of other lists.
@@ -54,7 +54,7 @@ class SegmentSequence {
     /// The link with the latest status. Valid only in update_peers.
     const StreamLink* latest_link = nullptr;
     bool has_other_parent = false;
-    double owed_symbol_count = 0;
+    double unsent_symbol_count = 0;
     /// The part of that count that limits only the offers to this peer.
     double excess_symbol_count = 0;
   };

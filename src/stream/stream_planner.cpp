@@ -35,14 +35,15 @@ StreamPlanner::StreamPlanner(StreamState& state, SendQueue& send_queue, const Tr
   demand_.update_limits(state_.start_time);
 }
 
-void StreamPlanner::add_link(TimePoint now, StreamLink& link, const StandingLink& standing) {
+void StreamPlanner::add_link(TimePoint now, StreamLink& link, const PrecomputedLink& precomputed) {
   update_rtts();
-  link.offered = link.peer_status.subscribed = standing.child_stripes;
-  link.relative_uplink = standing.relative_uplink;
-  link.peer_status.routed = standing.peer_routed;
-  visit_stripes(standing.parent_stripes, [&](std::uint32_t stripe) {
-    parents_.set_standing_parent(
-        now, stripe, link, standing.paths[stripe].latency_ms * 1ms - state_.announcement_latency);
+  link.offered = link.peer_status.subscribed = precomputed.child_stripes;
+  link.relative_uplink = precomputed.relative_uplink;
+  link.peer_status.routed = precomputed.peer_routed;
+  visit_stripes(precomputed.parent_stripes, [&](std::uint32_t stripe) {
+    parents_.set_precomputed_parent(
+        now, stripe, link,
+        precomputed.paths[stripe].latency_ms * 1ms - state_.announcement_latency);
   });
   control_.schedule_announcement(link);
   schedule_tick(now);

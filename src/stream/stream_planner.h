@@ -3,7 +3,7 @@
 
 #include "stream/control_sender.h"
 #include "stream/distributor.h"
-#include "stream/standing_trees.h"
+#include "stream/precomputed_trees.h"
 
 namespace blockrelay {
 
@@ -18,7 +18,7 @@ class StreamPlanner {
   StreamPlanner(StreamState& state, SendQueue& send_queue, const Transport& transport,
                 std::optional<double> previous_need_fraction);
 
-  void add_link(TimePoint now, StreamLink& link, const StandingLink& standing);
+  void add_link(TimePoint now, StreamLink& link, const PrecomputedLink& precomputed);
   void remove_link(TimePoint now, const StreamLink& link);
   void handle_status(TimePoint now, StreamLink& link, const StreamStatus& status);
   /// Takes the routes of a preannouncement's status, until the peer sends one for this stream.

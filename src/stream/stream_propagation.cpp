@@ -340,7 +340,7 @@ class StreamPropagation final : public Propagation {
     router_.visit_links([&](LinkId link_id) {
       if (!can_carry_stream(link_id, *stream)) return;
       stream->add_link(now, link_id,
-                       announcement.uses_standing_trees
+                       announcement.uses_precomputed_trees
                            ? trees_.get_link(header.producer_key, link_id)
                            : trees_.get_link_without_trees(link_id));
     });
@@ -405,8 +405,9 @@ class StreamPropagation final : public Propagation {
     if (compute_geometry(announcement).row_counts.body >= kMinSampledRowCount) {
       announcement.sample_hash = compute_sha256({encoder->get_sample()});
     }
-    announcement.uses_standing_trees = should_use_trees(now, announcement) &&
-                                       !is_series_member(now, announcement, /*is_producer=*/true);
+    announcement.uses_precomputed_trees =
+        should_use_trees(now, announcement) &&
+        !is_series_member(now, announcement, /*is_producer=*/true);
     sign_announcement(announcement, stream_key);
     StreamEntry& entry = add_stream(now, announcement, 0ms, /*sink=*/nullptr);
     if (encoder) entry.stream->start_encoding(job_runner_, encoder, stream_key);
@@ -517,7 +518,7 @@ class StreamPropagation final : public Propagation {
   PeerHistory peer_history_{[this](LinkId link_id) {
     return transport_.get_link_statistics(link_id).protocol == LinkProtocol::kInboundTcp;
   }};
-  StandingTrees trees_{transport_, peer_history_};
+  PrecomputedTrees trees_{transport_, peer_history_};
   StreamTable streams_;
   PublishQueue publishes_{streams_};
   BlockSeries series_{streams_};

@@ -26,7 +26,7 @@ struct StreamLink {
   Duration rtt{};
   /// The part of the smoothed RTT that exceeds the link's lowest ever. The peer can enlarge it.
   Duration queue_delay{};
-  /// See StandingLink.
+  /// See PrecomputedLink.
   double relative_uplink = 1;
   TimePoint last_data_time = kDistantPast;
   /// See LinkStatistics. It covers all streams.

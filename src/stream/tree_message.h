@@ -1,4 +1,4 @@
-// The reliable message with which neighbours build the standing trees.
+// The reliable message with which neighbours build the precomputed trees.
 #pragma once
 
 #include <optional>

@@ -19,15 +19,15 @@ struct ParentCandidate {
   bool is_last_choice = false;
   double stripe_cost_ms = 0;
 
-  /// Returns the price of one further stripe. That of a last choice exceeds the latency of any
+  /// Returns the load cost of one further stripe. That of a last choice exceeds the latency of any
   /// path.
-  double get_price_ms() const {
+  double get_load_cost_ms() const {
     const double utilization = (neighbor->advertisement->subscription_count + stripe_count + 1) /
                                (kMaxStripeCount * neighbor->relative_uplink);
     const double square = utilization * utilization;
-    return kTreePriceMs * square * square +
+    return kLoadCostMs * square * square +
            TreePath::kUnreachable *
-               ((stripe_count >= kMaxStandingStripeCount) + 2 * is_last_choice);
+               ((stripe_count >= kMaxPrecomputedStripeCount) + 2 * is_last_choice);
   }
 };
 
@@ -84,7 +84,8 @@ bool TreeRouter::select_parents(std::span<const TreeNeighbor> neighbors, std::ui
           has_stripe(neighbor.advertisement->subscribed, stripe))
         continue;
       candidate.stripe_cost_ms = path.latency_ms + neighbor.latency_ms +
-                                 neighbor.debt * kStripeCostMs + candidate.get_price_ms();
+                                 neighbor.failure_score * kStripeCostMs +
+                                 candidate.get_load_cost_ms();
       if (is_parent) parent = &candidate;
       if (best == nullptr || candidate.stripe_cost_ms < best->stripe_cost_ms) best = &candidate;
     }
@@ -119,7 +120,7 @@ int TreeRouter::select_roots(std::span<const TreeNeighbor> neighbors) {
     // A new root rebuilds the stripe's whole tree.
     const bool is_new = quota >= std::popcount(get_selected_stripes(neighbor.link_id));
     return get_root_cost_ms(neighbor.latency_ms, quota, neighbor.relative_uplink) +
-           (is_new ? kStripeCostMs / 2 : 0) + neighbor.debt * kStripeCostMs;
+           (is_new ? kStripeCostMs / 2 : 0) + neighbor.failure_score * kStripeCostMs;
   };
   for (std::uint32_t stripe = 0; stripe < kMaxStripeCount; ++stripe) {
     ++quotas[std::ranges::min_element(neighbors, {}, get_cost) - neighbors.begin()];

@@ -1,4 +1,4 @@
-// A node's position in the standing trees of one producer.
+// A node's position in the precomputed trees of one producer.
 #pragma once
 
 #include <random>
@@ -16,17 +16,17 @@ struct TreeNeighbor {
   /// The peer's uplink as a multiple of the mean in its neighbourhood.
   double relative_uplink = 1;
   /// From the PeerHistory.
-  double debt = 0;
+  double failure_score = 0;
   /// Not null.
   const TreeAdvertisement* advertisement = nullptr;
 };
 
 /// A distance-vector protocol with one tree per stripe.
-/// - A node takes the parent with the least path latency plus a price for that parent's load.
+/// - A node takes the parent with the least path latency plus a cost for that parent's load.
 ///   Rationale: shortest paths alone overload the nodes that have short links.
-/// - Latencies and loads are claims, so a peer's debt adds to its cost.
-/// - The price is not passed on, and a node makes only some of its profitable moves in each round.
-///   Rationale: all neighbours see the same load, and would otherwise oscillate together.
+/// - Latencies and loads are claims, so a peer's failure score adds to its cost.
+/// - The load cost is not passed on, and a node makes only some of its profitable moves in each
+///   round. Rationale: all neighbours see the same load, and would otherwise oscillate together.
 class TreeRouter {
  public:
   /// own_filter has this node's bits of a TreePath::node_filter. Returns true if a profitable move

@@ -84,7 +84,7 @@ void ChainMonitor::update_state(TimePoint now, std::vector<PeerTip> tips,
 }
 
 void ChainMonitor::handle_catch_up() {
-  // A node that is limited by the disk rate alternates between catching up and waiting.
+  // A node at the storage rate limit alternates between catching up and waiting.
   if (stall_ && stall_->own_tip != index_.get_tip() &&
       stall_->warning.kind != WarningKind::kStorageBudget) {
     stall_.reset();
@@ -141,7 +141,7 @@ std::optional<ChainMonitor::Stall> ChainMonitor::count_votes(std::span<const Pee
     const bool is_only_claim = is_claim(tip.block, evidence);
     if (is_only_claim && !chosen_links[tip.link_id]) continue;
     ++voter_count;
-    const bool is_settled = has_kept_up(tip, evidence) || tip.block == index_.get_root() ||
+    const bool is_settled = has_kept_up(tip, evidence) || tip.block == index_.get_checkpoint() ||
                             tip.block.height <= index_.get_finalized_height() ||
                             progress == BlockProgress::kRejected ||
                             (entry && (entry->state == BlockState::kDelivered ||
@@ -171,22 +171,23 @@ OperatorWarning ChainMonitor::describe_stall(const BlockReference& peer_tip,
                                              bool has_skipped_delayed_blocks) const {
   const std::string prefix =
       fmt::format("cannot deliver the peers' tip {}: ", format_checkpoint(peer_tip));
-  const BlockReference& root = index_.get_root();
+  const BlockReference& checkpoint = index_.get_checkpoint();
   const BlockReference missing_block = gap && gap->height < peer_tip.height ? *gap : peer_tip;
   if (const auto& finalized = index_.get_totals().finalized;
-      finalized && finalized->height > root.height && missing_block.height <= finalized->height) {
+      finalized && finalized->height > checkpoint.height &&
+      missing_block.height <= finalized->height) {
     return {WarningKind::kChainGap,
             prefix + fmt::format("their chain does not contain the finalized block {}; add peers "
                                  "that follow the ledger's chain",
                                  format_checkpoint(*finalized))};
   }
-  if (missing_block.height <= root.height) {
+  if (missing_block.height <= checkpoint.height) {
     return {WarningKind::kWrongCheckpoint,
             prefix + fmt::format(
                          "checkpoint={} is not on their chain; {}restart with a correct "
                          "checkpoint, or with --checkpoint 0:{} to use none",
-                         format_checkpoint(root),
-                         index_.get_tip() == root
+                         format_checkpoint(checkpoint),
+                         index_.get_tip() == checkpoint
                              ? ""
                              : "run `blockrelay set-head` with its ID, reject its children, and ",
                          to_hex(chain_id_))};

@@ -35,7 +35,7 @@ struct SyncProgress {
   std::uint64_t tip_height = 0;
   /// The greatest height of the chain being fetched, or 0 if no peer holds a missing block.
   std::uint64_t target_height = 0;
-  /// The disk rate delays that chain.
+  /// The storage rate limit delays that chain.
   bool is_target_delayed = false;
   /// The greatest height of the pending headers that are above the tip or new since the start, or
   /// 0. Empty while that, or the target_height, awaits a TreeSummary.

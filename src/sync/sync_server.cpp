@@ -76,10 +76,10 @@ const HeldLog& SyncServer::get_log(const Subscriber& subscriber) const {
   return subscriber.is_header_log ? tree_.get_log() : index_.get_held_log();
 }
 
-// The root is not announced, because a wrong checkpoint says nothing about the chain.
+// The checkpoint is not announced, because a wrong checkpoint says nothing about the chain.
 bool SyncServer::is_tip_due(const Subscriber& subscriber) const {
   return !subscriber.is_header_log && subscriber.sent_tip != index_.get_tip() &&
-         (index_.get_tip() != index_.get_root() || subscriber.sent_tip != BlockReference());
+         (index_.get_tip() != index_.get_checkpoint() || subscriber.sent_tip != BlockReference());
 }
 
 bool SyncServer::has_unsaved_entries(const Subscriber& subscriber) const {

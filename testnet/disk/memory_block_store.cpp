@@ -74,9 +74,9 @@ void MemoryBlockStore::set_prune_height(std::uint64_t below_height) {
   update_index([&](IndexUpdater& updater) { updater.set_prune_height(below_height); });
 }
 
-void MemoryBlockStore::set_root(const BlockReference& root) {
-  if (root == totals_.root) return;
-  update_index([&](IndexUpdater& updater) { updater.set_root(root); });
+void MemoryBlockStore::set_checkpoint(const BlockReference& checkpoint) {
+  if (checkpoint == totals_.checkpoint) return;
+  update_index([&](IndexUpdater& updater) { updater.set_checkpoint(checkpoint); });
 }
 
 bool MemoryBlockStore::collect_garbage() {

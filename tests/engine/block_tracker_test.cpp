@@ -191,7 +191,7 @@ TEST_F(TrackerTest, AdmittedBlockIsFetchedAlthoughItsProducerHasBecomeLimited) {
   EXPECT_TRUE(assemblies.at(block->block_id).is_fetching);
 }
 
-TEST_F(TrackerTest, SponsorPaysForTheBlocksOfALimitedProducer) {
+TEST_F(TrackerTest, DescendantProducerIsChargedForTheBlocksOfALimitedProducer) {
   exceed_growth_limit(0);
   std::vector<BlockPtr> chain{block};
   while (chain.size() < 10) chain.push_back(make_block(0, chain.back()));
@@ -202,12 +202,12 @@ TEST_F(TrackerTest, SponsorPaysForTheBlocksOfALimitedProducer) {
     verify_block(chain[stored_count]);
     finish_save(chain[stored_count]);
   }
-  // Three blocks exceed the sponsor's burst, and a fourth was in progress by then.
+  // Three blocks exceed the descendant's producer's burst, and a fourth was in progress by then.
   EXPECT_EQ(stored_count, 4u);
   EXPECT_EQ(submit_block(make_block(1)), Outcome::kTracked);
 }
 
-TEST_F(TrackerTest, HeldDescendantSponsorsThroughItsGap) {
+TEST_F(TrackerTest, HeldDescendantIsChargedThroughItsGap) {
   exceed_growth_limit(0);
   offer_held_blocks({block});
   run_update({{PublicKey{1}, block->block_id}});

@@ -121,7 +121,7 @@ TEST_P(GrowthLimitTest, BacklogBeyondTheLogCreditArrivesInOrder) {
 }
 
 // Expected to fail: journal/bug-branch-beyond-both-allowances.md.
-TEST_P(GrowthLimitTest, BranchBeyondBothAllowancesDoesNotDelayACorrectProducer) {
+TEST_P(GrowthLimitTest, BranchBeyondBothQuotasDoesNotDelayACorrectProducer) {
   start_limited_node(/*blocks_per_s=*/0.001);
   const auto branch = publish_chain(4 * kMaxInitialCount, {.key_index = 1});
   const BlockPtr block = publish_chain(1, {branch.back().get()})[0];
@@ -147,7 +147,7 @@ TEST_P(GrowthLimitTest, LimitedProducerCannotStopTheChainThatBuildsOnItsBlocks) 
   EXPECT_TRUE(run_until_delivered(node, publish_chain(2, {winning_blocks.back().get()}).back()));
 }
 
-TEST_P(GrowthLimitTest, BlockThatWasHeldBeforeARestartSponsorsItsAncestors) {
+TEST_P(GrowthLimitTest, BlockThatWasHeldBeforeARestartIsChargedForItsAncestors) {
   start_limited_node(/*blocks_per_s=*/0.001);
   const auto winning_blocks = make_chain(2, {.key_index = 1});
   const BlockPtr child = make_chain(1, {winning_blocks.back().get()})[0];
@@ -160,7 +160,7 @@ TEST_P(GrowthLimitTest, BlockThatWasHeldBeforeARestartSponsorsItsAncestors) {
   EXPECT_TRUE(run_until_delivered(node, child));
 }
 
-TEST_P(GrowthLimitTest, ProducerSponsorsEachBranchThatItBuildsOn) {
+TEST_P(GrowthLimitTest, ProducerIsChargedForEachBranchThatItBuildsOn) {
   start_limited_node(/*blocks_per_s=*/0.001);
   const std::array branches{make_chain(2, {.key_index = 1}), make_chain(2, {.key_index = 1})};
   std::vector<BlockPtr> children;

@@ -24,7 +24,7 @@ class ReadinessTest : public testing::TestWithParam<std::size_t>, public TestNet
     return peer;
   }
 
-  /// Returns a ready node whose disk rate admits no block after a producer's burst.
+  /// Returns a ready node whose storage rate limit admits no block after a producer's burst.
   TestNode& start_limited_node(std::initializer_list<const TestNode*> peers) {
     TestNode& node = create_node(peers);
     node.config.growth_limit = {1, 4 * GrowthLimiter::kBlockOverheadBytes};
@@ -723,7 +723,7 @@ TEST_P(ReadinessTest, EndlessLogDelaysAStartByOneTimeout) {
   EXPECT_TRUE(run_until_catch_up_ends(node, 2s));
 }
 
-TEST_P(ReadinessTest, LongLogOfAHigherPeerEndsNoStart) {
+TEST_P(ReadinessTest, StaysUnreadyWhileReadingPeerLog) {
   std::vector<SignedHeader> headers;
   for (const BlockPtr& block : make_chain(18 * kMaxLogCredit, {}, 0)) headers.push_back(*block);
   TestNode& node = create_node({&start_header_peer(headers), &producer});
@@ -743,7 +743,7 @@ TEST_P(ReadinessTest, RereadDelaysNoStartAtThePeersHeightAndNoReadyNode) {
   EXPECT_FALSE(run_until_unready(node, 3s));
 }
 
-TEST_P(ReadinessTest, LostBlocksThatThePeersHavePrunedAreReported) {
+TEST_P(ReadinessTest, MissingBlockFilesThatThePeersHavePrunedAreReported) {
   const auto chain = make_chain(3);
   TestNode& node = start_new_node({&producer});
   publish_blocks(producer, chain);

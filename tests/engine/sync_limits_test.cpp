@@ -153,7 +153,7 @@ TEST_F(SyncLimitsTest, AbsenceRemovesAHolderThatOnlyAQueryHasFound) {
   EXPECT_TRUE(run_until([&] { return get_status(node).missing_block_count == 0; }, 15s));
 }
 
-TEST_F(SyncLimitsTest, LostBlocksOfTheOnlyHolderHideNoIntactBlock) {
+TEST_F(SyncLimitsTest, MissingBlockFilesOfTheOnlyHolderHideNoIntactBlock) {
   stop_node(node);
   const auto lost_blocks = make_chain(HolderClient::kRetainedEntryCount + 8, {.key_index = 1}, 1);
   const auto intact_blocks = make_chain(5, {chain.back().get()});

@@ -105,14 +105,14 @@ class RandomTrackerRun : public TrackerHarness {
   /// The block has just begun to use resources.
   void check_admission(const BlockPtr& block) const {
     EXPECT_FALSE(is_excluded(block) || stored_ids.contains(block->block_id));
-    const auto is_sponsor = [&](const BlockPtr& other) {
+    const auto is_descendant_producer = [&](const BlockPtr& other) {
       return !limiter.is_limited(other->header.producer_key) &&
              has_ancestor(other, [&](const BlockId& id) { return id == block->block_id; });
     };
     const BlockRecord* record = tracker.find_record(block->block_id);
-    EXPECT_TRUE(
-        !limiter.is_limited(block->header.producer_key) ||
-        (record->assembly && !record->holders.empty() && std::ranges::any_of(blocks_, is_sponsor)));
+    EXPECT_TRUE(!limiter.is_limited(block->header.producer_key) ||
+                (record->assembly && !record->holders.empty() &&
+                 std::ranges::any_of(blocks_, is_descendant_producer)));
   }
 
   void check_limits() {
@@ -125,7 +125,7 @@ class RandomTrackerRun : public TrackerHarness {
       const BlockRecord& record = *tracker.find_record(block_id);
       const Assembly& assembly = assemblies.at(block_id);
       EXPECT_TRUE(record.has_reservation() || !(assembly.is_fetching || assembly.is_resumed));
-      int& reserved_count = reserved_counts[{record.payer, record.reservation}];
+      int& reserved_count = reserved_counts[{record.charged_producer, record.reservation}];
       EXPECT_LE(reserved_count += record.has_reservation(), 2);
     }
     EXPECT_LE(unsaved_count, 4);

@@ -200,7 +200,7 @@ TEST_F(DraftLimits, DeltaCannotUseTheDraftOfAnotherProducer) {
 
 // Each delta contradicts its header only after the composition. Abandoning its draft must not
 // return the charge.
-TEST_F(DraftLimits, FalseDeltasAreLimitedAndReported) {
+TEST_F(DraftLimits, InvalidDeltasAreLimitedAndReported) {
   std::uint64_t received_count = 0;
   for (std::uint8_t nonce = 0; nonce < 12; ++nonce) {
     stream_object({make_origin(nonce)}, transactions);

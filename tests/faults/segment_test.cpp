@@ -344,7 +344,7 @@ TEST_F(Segments, ThatContradictTheirSealLeaveTheBlockToTheFetch) {
   upload.segments[1].body = build_block_body(list);
   stream_forged_upload(std::move(upload));
   ASSERT_TRUE(run_until_delivered(block, 5s));
-  EXPECT_EQ(get_counters(correct_nodes[0]).false_delta_count, 1U);
+  EXPECT_EQ(get_counters(correct_nodes[0]).invalid_delta_count, 1U);
   EXPECT_EQ(get_counters(receiver).composed_block_count, 0U);
 }
 
@@ -426,7 +426,7 @@ TEST_F(DraftedSegments, SealNoOtherBlockOfTheirSize) {
   const BlockPtr other_block = make_test_block(reordered);
   producer.publish_block(other_block);
   ASSERT_TRUE(run_until_delivered(other_block));
-  EXPECT_EQ(get_counters(receiver).false_delta_count, 0U);
+  EXPECT_EQ(get_counters(receiver).invalid_delta_count, 0U);
 }
 
 TEST_F(Segments, OfAWholeListAreMatchedWithADraftInAnotherOrder) {

@@ -23,7 +23,7 @@ class CommitLogTest : public testing::Test {
 
   /// Leaves a pruned, a stored and a rejected block, a head, a pending header and a record.
   void write_history() {
-    store->set_root(get_genesis_reference());
+    store->set_checkpoint(get_genesis_reference());
     for (const BlockPtr& block : std::span(chain).first(3)) save_block(*store, block);
     store->append_events({}, std::array<SignedHeader, 1>{*chain[3]});
     store->set_head(chain[1]->block_id, chain[0]->block_id);

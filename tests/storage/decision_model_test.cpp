@@ -46,8 +46,8 @@ class TreeModel {
     }
     const IndexTotals totals = store.get_totals();
     ASSERT_EQ(totals.tip, get_block_reference(nodes_[tip].header));
-    ASSERT_EQ(totals.head.value_or(totals.root).block_id, get_id(head_));
-    ASSERT_EQ(totals.finalized.value_or(totals.root).block_id, get_id(finalized_));
+    ASSERT_EQ(totals.head.value_or(totals.checkpoint).block_id, get_id(head_));
+    ASSERT_EQ(totals.finalized.value_or(totals.checkpoint).block_id, get_id(finalized_));
     std::map<PublicKey, ProducerUsage> usages;
     for (std::size_t index = 1; index < nodes_.size(); ++index) {
       const Header& header = nodes_[index].header.header;
@@ -158,7 +158,7 @@ void compare_with_model(std::uint64_t seed, const std::function<BlockStore&(int 
   for (int step = 0; step < 200; ++step) {
     SCOPED_TRACE(describe_seed(seed) + ", step " + std::to_string(step));
     BlockStore& store = get_store(step);
-    store.set_root(get_genesis_reference());
+    store.set_checkpoint(get_genesis_reference());
     model.run_random_operation(store);
     ASSERT_NO_FATAL_FAILURE(model.check_store(store));
   }

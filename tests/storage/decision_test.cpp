@@ -10,7 +10,7 @@ class Decisions : public testing::Test {
  protected:
   Decisions() {
     store.emplace(make_store_options(), disk);
-    store->set_root(get_genesis_reference());
+    store->set_checkpoint(get_genesis_reference());
   }
 
   void lose_power() {
@@ -160,7 +160,7 @@ TEST_F(Decisions, RefusedDescendantsAreDurableUntilTheUndo) {
   EXPECT_EQ(get_availability(get_id(3)), Availability::kRejected);
   EXPECT_EQ(store->get_totals().max_refused_height, 3U);
   EXPECT_THROW(store->reject_block(get_id(3)), DecisionError);
-  EXPECT_THROW(store->set_root(get_reference(3)), DecisionError);
+  EXPECT_THROW(store->set_checkpoint(get_reference(3)), DecisionError);
   add_headers({4});
   EXPECT_EQ(get_availability(get_id(5)), Availability::kRejected);
   EXPECT_THROW(store->undo_rejection(get_id(5)), DecisionError);
@@ -222,13 +222,13 @@ TEST_F(Decisions, UndonePruneRestoresBlocksWithTheirEventIds) {
 }
 
 TEST_F(Decisions, CorrectedCheckpointRevokesTheInvalidVerdict) {
-  store->set_root({4, get_id(5)});
+  store->set_checkpoint({4, get_id(5)});
   hold_block(*store, chain[5]);
   store->append_events(std::array{make_event(BlockState::kInvalid, *chain[5])}, {});
   const BlockId misnumbered_id = append_branch({4, get_id(5)}, 3).back().block_id;
   store->set_head(misnumbered_id, misnumbered_id);
 
-  store->set_root(get_reference(5));
+  store->set_checkpoint(get_reference(5));
   EXPECT_EQ(store->get_totals().tip, get_reference(5));
   EXPECT_FALSE(store->get_totals().head || store->get_totals().finalized);
   EXPECT_EQ(store->find_waiting_children(get_id(5), 9).at(0).block_id, get_id(6));
@@ -240,7 +240,7 @@ TEST_F(Decisions, CorrectedCheckpointRevokesTheInvalidVerdict) {
 TEST_F(Decisions, FinalityContinuesAcrossTheGapBelowARaisedCheckpoint) {
   save_block(*store, chain[0]);
   store->set_head(get_id(1), get_id(1));
-  store->set_root(get_reference(5));
+  store->set_checkpoint(get_reference(5));
   save_block(*store, chain[5]);
   EXPECT_EQ(store->get_totals().tip, get_reference(6));
   EXPECT_EQ(store->get_totals().finalized, get_reference(1));

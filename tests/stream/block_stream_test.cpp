@@ -12,10 +12,10 @@ struct BlockStreamTest : PolicyFixture, StubTransport {
   }
   double get_uplink_rate() const override { return 12.5e6; }
 
-  void add_peer(LinkId link_id, Duration rtt, const StandingLink& standing = {}) {
+  void add_peer(LinkId link_id, Duration rtt, const PrecomputedLink& precomputed = {}) {
     statistics[link_id].min_rtt = rtt;
     history.add_link(link_id, /*network_group=*/link_id);
-    stream.add_link(now, link_id, standing);
+    stream.add_link(now, link_id, precomputed);
   }
 
   std::map<LinkId, LinkStatistics> statistics;

@@ -134,7 +134,7 @@ TEST_F(Stream, FalseHintsThatTheProducerSignsBanNobody) {
       datagram.bytes.resize(datagram.bytes.size() - read_payload(datagram).get_remainder().size());
       announcement.uplink_kilobytes_per_second = uplink;
       announcement.sample_hash = {1};
-      announcement.uses_standing_trees = true;
+      announcement.uses_precomputed_trees = true;
       sign_announcement(announcement, make_test_key());
       WireWriter writer(datagram.bytes);
       write_announcement(writer, announcement);

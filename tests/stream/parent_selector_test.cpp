@@ -64,9 +64,9 @@ TEST_F(ParentSelectorTest, AnOverdueStripeAcceptsOnlyAnOfferWithSymbols) {
   EXPECT_EQ(get_status(2).subscribed, 1);
 }
 
-TEST_F(ParentSelectorTest, FurtherStripesAreEarnedByDeliveredSymbols) {
+TEST_F(ParentSelectorTest, DeliveredSymbolsRaiseTheStripeQuota) {
   offer_stripes(0, 0xffff, 100);
-  EXPECT_EQ(std::popcount(get_status(0).subscribed), int{kUnearnedStripeCount});
+  EXPECT_EQ(std::popcount(get_status(0).subscribed), int{kInitialStripeQuota});
   deliver_symbols(0, 0, 150);
   advance_time(1ms);
   EXPECT_EQ(get_status(0).subscribed, 0xffff);
@@ -150,10 +150,10 @@ TEST_F(ParentSelectorTest, ASilentParentLosesItsStripeAndIsRemembered) {
   PeerHistory history;
   for (const StreamLink& link : state.links) history.add_link(link.link_id, link.link_id);
   EXPECT_EQ(history.record_stream(state), std::vector<LinkId>{1});
-  EXPECT_EQ(history.get_debt(1) + history.get_debt(2), 0);
+  EXPECT_EQ(history.get_failure_score(1) + history.get_failure_score(2), 0);
   for (StreamLink& link : state.links) link.failed_stripes = 0;
   for (int index = 0; index < 16; ++index) {
-    EXPECT_NEAR(history.get_debt(0), std::pow(15.0 / 16, index), 1e-9);
+    EXPECT_NEAR(history.get_failure_score(0), std::pow(15.0 / 16, index), 1e-9);
     history.record_stream(state);
   }
 }
@@ -167,7 +167,7 @@ TEST_F(ParentSelectorTest, AParentThatFailsSeveralStripesIsSuspect) {
   for (const StreamLink& link : state.links) history.add_link(link.link_id, link.link_id);
   history.record_stream(state);
   EXPECT_TRUE(history.is_suspect(0));
-  EXPECT_EQ(history.get_debt(0), 3);
+  EXPECT_EQ(history.get_failure_score(0), 3);
 }
 
 TEST_F(ParentSelectorTest, RetriesALimitedNumberOfTimes) {
@@ -178,7 +178,7 @@ TEST_F(ParentSelectorTest, RetriesALimitedNumberOfTimes) {
   EXPECT_EQ(get_status(0).retry_count, StreamStatus::kMaxRetryCount);
 }
 
-TEST_F(ParentSelectorTest, AClaimedLoadDecidesOnlyAmongTheUnearnedStripes) {
+TEST_F(ParentSelectorTest, AClaimedLoadDecidesOnlyWithinTheInitialStripeQuota) {
   for (const LinkId link_id : {0, 1}) get_link(link_id).peer_status.held_counts.fill(100);
   get_link(0).peer_status.subscription_count = 100;
   get_link(0).peer_status.queue_ms = 10;
@@ -190,9 +190,9 @@ TEST_F(ParentSelectorTest, AClaimedLoadDecidesOnlyAmongTheUnearnedStripes) {
 }
 
 TEST_F(ParentSelectorTest, AClaimedLatencyPostponesOffersOnlyBriefly) {
-  selector.set_standing_parent(now, 0, get_link(0), /*delay=*/-20ms);
-  selector.set_standing_parent(now, 1, get_link(0), /*delay=*/0ms);
-  selector.set_standing_parent(now, 2, get_link(0), /*delay=*/2s);
+  selector.set_precomputed_parent(now, 0, get_link(0), /*delay=*/-20ms);
+  selector.set_precomputed_parent(now, 1, get_link(0), /*delay=*/0ms);
+  selector.set_precomputed_parent(now, 2, get_link(0), /*delay=*/2s);
   EXPECT_EQ(get_status(1).routed, 6);
   advance_time(50ms);
   EXPECT_EQ(get_status(1).routed, 4);
@@ -261,7 +261,7 @@ TEST_F(ParentSelectorTest, AnOverloadedNodeKeepsALateParentButReplacesAFaultyOne
   constexpr LinkId kLate = 0, kSilent = 1, kWithholding = 2, kCorrect = 3;
   state.overload_end_time = now + 10s;
   for (const LinkId link_id : {kLate, kSilent, kWithholding, kCorrect}) {
-    selector.set_standing_parent(now, /*stripe=*/link_id, get_link(link_id), /*delay=*/0ms);
+    selector.set_precomputed_parent(now, /*stripe=*/link_id, get_link(link_id), /*delay=*/0ms);
   }
   for (const LinkId link_id : {kWithholding, kCorrect}) {
     std::fill_n(get_link(link_id).peer_status.held_counts.begin(), 3, 40);

@@ -20,10 +20,10 @@ TEST_F(PeerHistoryTest, NeitherOtherStripesNorEarlierBlocksHideWithheldStripes) 
   for (int index = 0; index < 100; ++index) history.record_stream(state);
   get_link(0).failed_stripes = 0x00ff;
   history.record_stream(state);
-  EXPECT_DOUBLE_EQ(history.get_debt(0), 6);
+  EXPECT_DOUBLE_EQ(history.get_failure_score(0), 6);
   get_link(0).failed_stripes = 0;
   for (int index = 0; index < 3; ++index) history.record_stream(state);
-  EXPECT_EQ(history.get_debt(0), 0);
+  EXPECT_EQ(history.get_failure_score(0), 0);
 }
 
 TEST_F(PeerHistoryTest, AnUnusedPeerIsSuspectForLongerAfterMoreFailures) {
@@ -44,22 +44,24 @@ TEST_F(PeerHistoryTest, FailuresOfMostPeersCountOnlyAgainstTheWorst) {
   for (const LinkId link_id : {0, 1}) get_link(link_id).failed_stripes = 0x0007;
   get_link(2).failed_stripes = 0x00ff;
   history.record_stream(state);
-  EXPECT_EQ(history.get_debt(0) + history.get_debt(1) + history.get_debt(3), 0);
-  EXPECT_EQ(history.get_debt(2), 5);
+  EXPECT_EQ(
+      history.get_failure_score(0) + history.get_failure_score(1) + history.get_failure_score(3),
+      0);
+  EXPECT_EQ(history.get_failure_score(2), 5);
 }
 
-TEST_F(PeerHistoryTest, ADebtOutlastsItsLinkAndDecaysInItsNetworkGroup) {
+TEST_F(PeerHistoryTest, AFailureScoreOutlastsItsLinkAndDecaysInItsNetworkGroup) {
   get_link(0).failed_stripes = 0x00ff;
   history.record_stream(state);
   history.remove_link(0);
   state.links.pop_front();
   history.add_link(4, /*network_group=*/0);
   history.add_link(5, /*network_group=*/5);
-  EXPECT_EQ(history.get_debt(4), 8);
-  EXPECT_EQ(history.get_debt(5), 0);
+  EXPECT_EQ(history.get_failure_score(4), 8);
+  EXPECT_EQ(history.get_failure_score(5), 0);
   history.record_stream(state);
   history.add_link(6, /*network_group=*/0);
-  EXPECT_EQ(history.get_debt(6), 8 * PeerHistory::kDebtRetention);
+  EXPECT_EQ(history.get_failure_score(6), 8 * PeerHistory::kFailureScoreRetention);
 }
 
 TEST_F(PeerHistoryTest, ADisconnectionDuringAStreamHidesNoFailure) {
@@ -67,7 +69,7 @@ TEST_F(PeerHistoryTest, ADisconnectionDuringAStreamHidesNoFailure) {
   get_link(0).delivered_symbol_count = 20;
   history.remove_link(0, std::array{&std::as_const(state)});
   history.add_link(4, /*network_group=*/0);
-  EXPECT_DOUBLE_EQ(history.get_debt(4), 6);
+  EXPECT_DOUBLE_EQ(history.get_failure_score(4), 6);
 }
 
 TEST(PeerHistory, APeerIsSuspectForAsLongAsItLacksUdp) {
@@ -77,7 +79,7 @@ TEST(PeerHistory, APeerIsSuspectForAsLongAsItLacksUdp) {
   EXPECT_FALSE(history.is_suspect(0));
   EXPECT_TRUE(history.is_suspect(1));
   lacks_udp = false;
-  EXPECT_EQ(history.get_debt(1), 0);
+  EXPECT_EQ(history.get_failure_score(1), 0);
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-"""The remedy that the disk rate warning names."""
+"""The remedy that the storage rate limit warning names."""
 
 from block_format import CHAIN_ID
 from node_process import run_program, wait_until

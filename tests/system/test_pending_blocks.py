@@ -75,7 +75,7 @@ def test_block_of_an_arriving_delta_gets_503(start_node):
 def test_delayed_block_gets_503(node, start_node):
     receiver = start_node(node, max_producer_bytes_per_s=1_000, max_producer_burst_bytes=1_000_000)
     receiver.wait_for_status(ready=True)
-    time.sleep(3)  # Ends the exemption of the first catch-up from the disk rate.
+    time.sleep(3)  # Ends the exemption of the first catch-up from the storage rate limit.
 
     def count_held_or_delayed_blocks():
         status = receiver.get_status()

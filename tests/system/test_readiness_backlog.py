@@ -1,4 +1,4 @@
-"""Readiness while the disk rate delays a peer's chain."""
+"""Readiness while the storage rate limit delays a peer's chain."""
 
 import signal
 import time
@@ -20,7 +20,7 @@ def assert_backlog_is_a_catch_up(node, start_node, is_inbound, sample_count):
     receiver = start_node(**limits)
     leaf = start_node(receiver, **limits)
     leaf.wait_for_status(ready=True)
-    time.sleep(3)  # Ends the exemption of the first catch-up from the disk rate.
+    time.sleep(3)  # Ends the exemption of the first catch-up from the storage rate limit.
     initiator, responder = (node, receiver) if is_inbound else (receiver, node)
     initiator.send_request("POST", "/v1/peers", {"address": responder.address})
     wait_until(lambda: receiver.get_status()["delayed_block_count"], "a delayed block")
@@ -48,7 +48,7 @@ def publish_shared_chain(receiver, source):
     tip_id = receiver.publish_chain(3)[-1]
     for process in (receiver, source):
         process.wait_for_status(ready=True, tip_id=tip_id)
-    time.sleep(3)  # Ends the exemption of the first catch-up from the disk rate.
+    time.sleep(3)  # Ends the exemption of the first catch-up from the storage rate limit.
     return tip_id
 
 

@@ -9,7 +9,7 @@
 namespace blockrelay {
 
 /// The subscriptions with which both ends of a link start a stream.
-struct StandingLink {
+struct PrecomputedLink {
   StripeMask parent_stripes = 0;
   StripeMask child_stripes = 0;
   /// The stripes for which the peer has some parent.
@@ -26,10 +26,10 @@ struct StandingLink {
 /// Among more producers than trees, only one that gives notice or has frequent turns gets new
 /// trees, and only its trees are improved after a block. Rationale: the others would hardly ever be
 /// used.
-class StandingTrees {
+class PrecomputedTrees {
  public:
   /// The arguments must outlive this object.
-  StandingTrees(Transport& transport, const PeerHistory& peer_history)
+  PrecomputedTrees(Transport& transport, const PeerHistory& peer_history)
       : transport_(transport), peer_history_(peer_history) {}
 
   /// The node keeps no tree before this call.
@@ -56,9 +56,9 @@ class StandingTrees {
   /// Returns the mean of this node and its peers, in bytes per second.
   double get_mean_uplink_rate() const { return 1e3 * mean_uplink_; }
   /// Returns no stripes if the node has no trees for the producer.
-  StandingLink get_link(const PublicKey& producer_key, LinkId link_id) const;
+  PrecomputedLink get_link(const PublicKey& producer_key, LinkId link_id) const;
   /// Returns what the node knows of the link for a stream that uses no trees.
-  StandingLink get_link_without_trees(LinkId link_id) const;
+  PrecomputedLink get_link_without_trees(LinkId link_id) const;
 
  private:
   struct Tree {

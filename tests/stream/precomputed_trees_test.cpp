@@ -1,4 +1,4 @@
-#include "stream/standing_trees.h"
+#include "stream/precomputed_trees.h"
 
 #include <gtest/gtest.h>
 
@@ -27,10 +27,10 @@ struct TreeNode final : StubTransport {
   std::vector<std::pair<LinkId, SharedBytes>> outbox;
   std::size_t sent_bytes = 0, unsent_bytes = 0;
   PeerHistory history;
-  StandingTrees trees{*this, history};
+  PrecomputedTrees trees{*this, history};
 };
 
-struct StandingTreesTest : testing::Test {
+struct PrecomputedTreesTest : testing::Test {
   static constexpr LinkId kNodeCount = 40;
 
   /// Node i has test key i if i is below producer_count.
@@ -138,7 +138,7 @@ struct StandingTreesTest : testing::Test {
   std::function<void(LinkId sender, TreeMessage&)> alter_message;
 };
 
-TEST_F(StandingTreesTest, ReachEveryNodeAndFallSilentAfterEachChange) {
+TEST_F(PrecomputedTreesTest, ReachEveryNodeAndFallSilentAfterEachChange) {
   create_network(2);
   advance_time(20s);
   for (const LinkId producer : {0, 1}) expect_converged_trees(producer);
@@ -147,7 +147,7 @@ TEST_F(StandingTreesTest, ReachEveryNodeAndFallSilentAfterEachChange) {
   expect_converged_trees(0);
 }
 
-TEST_F(StandingTreesTest, ANoticeBuildsTreesFromTheNodeThatGaveTheLatestOne) {
+TEST_F(PrecomputedTreesTest, ANoticeBuildsTreesFromTheNodeThatGaveTheLatestOne) {
   create_network(0);
   TurnNotice notice = add_external_producer();
   nodes[0].trees.give_notice(now, notice);
@@ -163,7 +163,7 @@ TEST_F(StandingTreesTest, ANoticeBuildsTreesFromTheNodeThatGaveTheLatestOne) {
   expect_converged_trees(9);
 }
 
-TEST_F(StandingTreesTest, ANoticeAvoidsLinksOfWireVersion2) {
+TEST_F(PrecomputedTreesTest, ANoticeAvoidsLinksOfWireVersion2) {
   constexpr LinkId kOldIndex = 1;
   create_network(0);
   for (auto& [peer, statistics] : nodes[kOldIndex].links)
@@ -175,14 +175,14 @@ TEST_F(StandingTreesTest, ANoticeAvoidsLinksOfWireVersion2) {
     EXPECT_EQ(count_connected_stripes(0, index), kMaxStripeCount) << "node=" << index;
 }
 
-TEST_F(StandingTreesTest, ANoticeWithAFalseAuthorizationIsAnError) {
+TEST_F(PrecomputedTreesTest, ANoticeWithAFalseAuthorizationIsAnError) {
   create_network(0);
   const TurnNotice notice = add_external_producer();
   EXPECT_THROW(receive_beacon({notice.height, notice.producer_key, {2}, notice.stream_key}),
                InputError);
 }
 
-TEST_F(StandingTreesTest, ChangesWaitForAChannelWithUnsentBytes) {
+TEST_F(PrecomputedTreesTest, ChangesWaitForAChannelWithUnsentBytes) {
   create_network(1);
   nodes[0].unsent_bytes = 1;
   advance_time(2s);
@@ -192,7 +192,7 @@ TEST_F(StandingTreesTest, ChangesWaitForAChannelWithUnsentBytes) {
   EXPECT_GT(nodes[0].sent_bytes, 0U);
 }
 
-TEST_F(StandingTreesTest, AvoidAPeerThatClaimsToBeNextToEveryRoot) {
+TEST_F(PrecomputedTreesTest, AvoidAPeerThatClaimsToBeNextToEveryRoot) {
   constexpr LinkId kFaultyIndex = 20;
   create_network(1);
   alter_message = [](LinkId sender, TreeMessage& message) {
@@ -209,7 +209,7 @@ TEST_F(StandingTreesTest, AvoidAPeerThatClaimsToBeNextToEveryRoot) {
   }
 }
 
-TEST_F(StandingTreesTest, AnOverstatedUplinkWinsFewRoots) {
+TEST_F(PrecomputedTreesTest, AnOverstatedUplinkWinsFewRoots) {
   create_network(1);
   alter_message = [](LinkId sender, TreeMessage& message) {
     if (sender == 1) message.uplink_kilobytes_per_second = UINT32_MAX;
@@ -218,14 +218,14 @@ TEST_F(StandingTreesTest, AnOverstatedUplinkWinsFewRoots) {
   EXPECT_LE(std::popcount(nodes[0].trees.get_link(keys[0], 1).child_stripes), 4);
 }
 
-TEST_F(StandingTreesTest, AnRttOfZeroWinsFewRoots) {
+TEST_F(PrecomputedTreesTest, AnRttOfZeroWinsFewRoots) {
   create_network(1);
   for (auto& [peer, statistics] : nodes[0].links) statistics.min_rtt = peer == 1 ? 0ms : 250ms;
   advance_time(5s);
   EXPECT_LE(std::popcount(nodes[0].trees.get_link(keys[0], 1).child_stripes), 4);
 }
 
-TEST_F(StandingTreesTest, APeerLosesTheStripesThatItHasAttractedAndWithheld) {
+TEST_F(PrecomputedTreesTest, APeerLosesTheStripesThatItHasAttractedAndWithheld) {
   constexpr LinkId kFaultyIndex = 20;
   create_network(1);
   alter_updates(kFaultyIndex, [](TreeAdvertisement& advertisement) {
@@ -245,7 +245,7 @@ TEST_F(StandingTreesTest, APeerLosesTheStripesThatItHasAttractedAndWithheld) {
   EXPECT_EQ(node.trees.get_link(keys[0], kFaultyIndex).parent_stripes, 0);
 }
 
-TEST_F(StandingTreesTest, AFalseNodeFilterDisconnectsNoStripe) {
+TEST_F(PrecomputedTreesTest, AFalseNodeFilterDisconnectsNoStripe) {
   create_network(1);
   alter_updates(1, [](TreeAdvertisement& advertisement) {
     for (std::uint32_t stripe = 0; stripe < kMaxStripeCount; ++stripe) {
@@ -256,7 +256,7 @@ TEST_F(StandingTreesTest, AFalseNodeFilterDisconnectsNoStripe) {
   expect_converged_trees(0);
 }
 
-TEST_F(StandingTreesTest, AFalseUplinkAndSubscriptionArePassedOnOnlyWithinLimits) {
+TEST_F(PrecomputedTreesTest, AFalseUplinkAndSubscriptionArePassedOnOnlyWithinLimits) {
   create_network(0);
   keys.push_back(make_test_key(0).get_public_key());
   TreeMessage relayed;
@@ -272,7 +272,7 @@ TEST_F(StandingTreesTest, AFalseUplinkAndSubscriptionArePassedOnOnlyWithinLimits
   EXPECT_EQ(relayed.updates.at(0).advertisement.subscription_count, 8);
 }
 
-TEST_F(StandingTreesTest, BeaconsOfOneProducerOccupyOneSlot) {
+TEST_F(PrecomputedTreesTest, BeaconsOfOneProducerOccupyOneSlot) {
   create_network(0);
   keys.push_back(make_test_key(0).get_public_key());
   std::set<std::size_t> slots;
@@ -286,7 +286,7 @@ TEST_F(StandingTreesTest, BeaconsOfOneProducerOccupyOneSlot) {
   EXPECT_EQ(slots.size(), 1U);
 }
 
-TEST_F(StandingTreesTest, AProducerThatSignalsItsTurnReplacesAnother) {
+TEST_F(PrecomputedTreesTest, AProducerThatSignalsItsTurnReplacesAnother) {
   create_network(kMaxTreeCount + 1);
   advance_time(20s);
   const LinkId producer = std::ranges::min_element(keys) - keys.begin();
@@ -297,7 +297,7 @@ TEST_F(StandingTreesTest, AProducerThatSignalsItsTurnReplacesAnother) {
   EXPECT_TRUE(nodes[producer].trees.has_own_trees(now, keys[producer]));
 }
 
-TEST_F(StandingTreesTest, OneOfManyProducersGetsTreesOnlyAfterFrequentTurns) {
+TEST_F(PrecomputedTreesTest, OneOfManyProducersGetsTreesOnlyAfterFrequentTurns) {
   create_network(kMaxTreeCount + 1);
   advance_time(20s);
   const LinkId producer = std::ranges::min_element(keys) - keys.begin();
@@ -310,8 +310,8 @@ TEST_F(StandingTreesTest, OneOfManyProducersGetsTreesOnlyAfterFrequentTurns) {
   EXPECT_EQ(count_connected_stripes(producer, kNodeCount - 1), kMaxStripeCount);
 }
 
-TEST_F(StandingTreesTest, ABlockImprovesOnlyTheTreesOfLikelyProducers) {
-  constexpr LinkId kFrequent = 0, kNoticing = 1, kRare = 2, kDebtor = 20;
+TEST_F(PrecomputedTreesTest, ABlockImprovesOnlyTheTreesOfLikelyProducers) {
+  constexpr LinkId kFrequent = 0, kNoticing = 1, kRare = 2, kFailingPeer = 20;
   create_network(kMaxTreeCount);
   tip_height = 100;
   for (const auto& [producer, height] :
@@ -322,16 +322,17 @@ TEST_F(StandingTreesTest, ABlockImprovesOnlyTheTreesOfLikelyProducers) {
   advance_time(20s);
   const auto count_attracted_stripes = [&](LinkId producer) {
     int count = 0;
-    for (const auto& [peer, statistics] : nodes[kDebtor].links)
-      count += std::popcount(nodes[peer].trees.get_link(keys[producer], kDebtor).parent_stripes);
+    for (const auto& [peer, statistics] : nodes[kFailingPeer].links)
+      count +=
+          std::popcount(nodes[peer].trees.get_link(keys[producer], kFailingPeer).parent_stripes);
     return count;
   };
   const int rare_count = count_attracted_stripes(kRare);
   for (const LinkId producer : {kFrequent, kNoticing, kRare})
     ASSERT_GT(count_attracted_stripes(producer), 0) << "producer=" << producer;
-  for (const auto& [peer, statistics] : nodes[kDebtor].links) {
+  for (const auto& [peer, statistics] : nodes[kFailingPeer].links) {
     StreamState state(now, 0, {});
-    state.links.push_back({.link_id = kDebtor, .failed_stripes = UINT16_MAX});
+    state.links.push_back({.link_id = kFailingPeer, .failed_stripes = UINT16_MAX});
     nodes[peer].history.record_stream(state);
     nodes[peer].trees.refresh_trees(now);
   }
@@ -341,7 +342,7 @@ TEST_F(StandingTreesTest, ABlockImprovesOnlyTheTreesOfLikelyProducers) {
   EXPECT_EQ(count_attracted_stripes(kRare), rare_count);
 }
 
-TEST_F(StandingTreesTest, ConstantlyChangingClaimsCostAtMostOnePercentOfAnUplink) {
+TEST_F(PrecomputedTreesTest, ConstantlyChangingClaimsCostAtMostOnePercentOfAnUplink) {
   create_network(kMaxTreeCount);
   for (int step = 0; step < 600; ++step) {
     TreeMessage message{6'250, 6'250};
@@ -356,7 +357,7 @@ TEST_F(StandingTreesTest, ConstantlyChangingClaimsCostAtMostOnePercentOfAnUplink
   for (const TreeNode& node : nodes) EXPECT_LT(node.sent_bytes, 0.01 * 60 * node.get_uplink_rate());
 }
 
-TEST_F(StandingTreesTest, FalseBeaconsStartNoTree) {
+TEST_F(PrecomputedTreesTest, FalseBeaconsStartNoTree) {
   create_network(0);
   keys.push_back(make_test_key(0).get_public_key());
   receive_beacon(sign_tree_beacon(1, make_test_key(1)));

@@ -1,4 +1,4 @@
-#include "stream/standing_trees.h"
+#include "stream/precomputed_trees.h"
 
 #include <algorithm>
 #include <numeric>
@@ -26,7 +26,7 @@ bool is_recent_turn(std::uint64_t previous_height, std::uint64_t height) {
 }
 
 int count_subscriptions(const TreeAdvertisement& advertisement) {
-  return std::min(std::popcount(advertisement.subscribed), kMaxStandingStripeCount);
+  return std::min(std::popcount(advertisement.subscribed), kMaxPrecomputedStripeCount);
 }
 
 /// Returns advertised_value unless its difference from value is worth a message.
@@ -41,7 +41,7 @@ double compute_relative_uplink(std::uint32_t uplink, std::uint32_t mean_uplink) 
 
 }  // namespace
 
-const TreeAdvertisement& StandingTrees::Peer::get_advertisement(
+const TreeAdvertisement& PrecomputedTrees::Peer::get_advertisement(
     const PublicKey& producer_key) const {
   static const TreeAdvertisement kNoAdvertisement;
   for (const Slot& slot : received_slots) {
@@ -50,7 +50,7 @@ const TreeAdvertisement& StandingTrees::Peer::get_advertisement(
   return kNoAdvertisement;
 }
 
-void StandingTrees::set_context(ProducerContext context) {
+void PrecomputedTrees::set_context(ProducerContext context) {
   std::seed_seq seed(context.seed.begin(), context.seed.end());
   random_.seed(seed);
   own_filter_ = 0;
@@ -60,19 +60,19 @@ void StandingTrees::set_context(ProducerContext context) {
   context_ = std::move(context);
 }
 
-void StandingTrees::add_link(TimePoint now, LinkId link_id) {
+void PrecomputedTrees::add_link(TimePoint now, LinkId link_id) {
   peers_.emplace(link_id);
   // The selection of roots needs measured links.
   if (last_round_time_ == kDistantPast) postpone_round(now);
   if (!own_beacons_.empty() || !trees_.empty()) schedule_all_trees(now);
 }
 
-void StandingTrees::remove_link(TimePoint now, LinkId link_id) {
+void PrecomputedTrees::remove_link(TimePoint now, LinkId link_id) {
   peers_.erase(link_id);
   if (!trees_.empty()) schedule_all_trees(now);
 }
 
-void StandingTrees::handle_message(TimePoint now, LinkId link_id, ByteSpan message) {
+void PrecomputedTrees::handle_message(TimePoint now, LinkId link_id, ByteSpan message) {
   const TreeMessage parsed = parse_tree_message(message);
   Peer& peer = peers_.at(link_id);
   const std::tuple uplinks{parsed.uplink_kilobytes_per_second,
@@ -99,14 +99,14 @@ void StandingTrees::handle_message(TimePoint now, LinkId link_id, ByteSpan messa
   schedule_round(now);
 }
 
-void StandingTrees::signal_turn(TimePoint now, const PublicKey& producer_key,
-                                std::uint64_t height) {
+void PrecomputedTrees::signal_turn(TimePoint now, const PublicKey& producer_key,
+                                   std::uint64_t height) {
   if (has_signing_key(producer_key))
     add_own_beacon(now, sign_tree_beacon(height, *context_->producer_key));
 }
 
-void StandingTrees::handle_own_stream(TimePoint now, const PublicKey& producer_key,
-                                      std::uint64_t height) {
+void PrecomputedTrees::handle_own_stream(TimePoint now, const PublicKey& producer_key,
+                                         std::uint64_t height) {
   if (!has_signing_key(producer_key) || height <= own_turn_height_) return;
   if (is_recent_turn(std::exchange(own_turn_height_, height), height) ||
       trees_.size() < kMaxTreeCount || find_tree(producer_key) != nullptr) {
@@ -114,14 +114,14 @@ void StandingTrees::handle_own_stream(TimePoint now, const PublicKey& producer_k
   }
 }
 
-void StandingTrees::give_notice(TimePoint now, const TurnNotice& notice) {
+void PrecomputedTrees::give_notice(TimePoint now, const TurnNotice& notice) {
   // A beacon without a stream key also crosses links of wire version 2.
   if (has_signing_key(notice.producer_key))
     return signal_turn(now, notice.producer_key, notice.height);
   add_own_beacon(now, {notice.height, notice.producer_key, notice.signature, notice.stream_key});
 }
 
-void StandingTrees::add_own_beacon(TimePoint now, const TreeBeacon& beacon) {
+void PrecomputedTrees::add_own_beacon(TimePoint now, const TreeBeacon& beacon) {
   const auto [entry, is_new] = own_beacons_.try_emplace(beacon.producer_key, beacon);
   if (!is_new && beacon.height <= entry->second.height) return;
   entry->second = beacon;
@@ -138,7 +138,7 @@ void StandingTrees::add_own_beacon(TimePoint now, const TreeBeacon& beacon) {
   schedule_round(now);
 }
 
-void StandingTrees::postpone_round(TimePoint now) {
+void PrecomputedTrees::postpone_round(TimePoint now) {
   // An idle period is no overdue round.
   if (round_deadline_ == kNoDeadline || last_round_time_ == kDistantPast) last_round_time_ = now;
   earliest_round_time_ = std::max(
@@ -146,7 +146,7 @@ void StandingTrees::postpone_round(TimePoint now) {
   round_deadline_ = std::max(round_deadline_, earliest_round_time_);
 }
 
-void StandingTrees::refresh_trees(TimePoint now) {
+void PrecomputedTrees::refresh_trees(TimePoint now) {
   peers_.visit_entries([&](LinkId, Peer& peer) {
     for (Slot& slot : peer.received_slots) {
       if (!offer_beacon(now, slot.beacon)) slot.beacon = {};
@@ -155,30 +155,30 @@ void StandingTrees::refresh_trees(TimePoint now) {
   schedule_likely_trees(now);
 }
 
-bool StandingTrees::has_signing_key(const PublicKey& producer_key) const {
+bool PrecomputedTrees::has_signing_key(const PublicKey& producer_key) const {
   return context_ && context_->producer_key &&
          context_->producer_key->get_public_key() == producer_key;
 }
 
-bool StandingTrees::verify_beacon(const TreeBeacon& beacon) const {
+bool PrecomputedTrees::verify_beacon(const TreeBeacon& beacon) const {
   if (!beacon.stream_key) return verify_tree_beacon(beacon);
   return context_->verify_notice(
       {beacon.height, beacon.producer_key, *beacon.stream_key, beacon.signature});
 }
 
-bool StandingTrees::can_carry_tree(LinkId link_id, const Tree& tree) const {
+bool PrecomputedTrees::can_carry_tree(LinkId link_id, const Tree& tree) const {
   return !tree.beacon.stream_key ||
          transport_.get_link_statistics(link_id).wire_version >= kMinNoticeWireVersion;
 }
 
-const StandingTrees::Tree* StandingTrees::find_tree(const PublicKey& producer_key) const {
+const PrecomputedTrees::Tree* PrecomputedTrees::find_tree(const PublicKey& producer_key) const {
   for (const Tree& tree : trees_) {
     if (tree.beacon.producer_key == producer_key) return &tree;
   }
   return nullptr;
 }
 
-bool StandingTrees::offer_beacon(TimePoint now, const TreeBeacon& beacon) {
+bool PrecomputedTrees::offer_beacon(TimePoint now, const TreeBeacon& beacon) {
   if (!context_) return true;
   const Tree* known_tree = find_tree(beacon.producer_key);
   const Tree* replaced_tree = known_tree;
@@ -208,16 +208,16 @@ bool StandingTrees::offer_beacon(TimePoint now, const TreeBeacon& beacon) {
   return true;
 }
 
-void StandingTrees::schedule_round(TimePoint now) {
+void PrecomputedTrees::schedule_round(TimePoint now) {
   round_deadline_ = std::min(round_deadline_, std::max(now, earliest_round_time_));
 }
 
-void StandingTrees::schedule_all_trees(TimePoint now) {
+void PrecomputedTrees::schedule_all_trees(TimePoint now) {
   for (Tree& tree : trees_) tree.needs_update = true;
   schedule_round(now);
 }
 
-void StandingTrees::schedule_likely_trees(TimePoint now) {
+void PrecomputedTrees::schedule_likely_trees(TimePoint now) {
   for (Tree& tree : trees_) {
     const std::uint64_t tip_height = context_->get_tip_height();
     tree.needs_update |=
@@ -227,7 +227,7 @@ void StandingTrees::schedule_likely_trees(TimePoint now) {
   schedule_round(now);
 }
 
-void StandingTrees::handle_timeout(TimePoint now) {
+void PrecomputedTrees::handle_timeout(TimePoint now) {
   if (now >= round_deadline_ && transport_.get_host_load().is_overloaded(now)) postpone_round(now);
   if (now < round_deadline_) return;
   for (const auto& [producer_key, beacon] : own_beacons_) offer_beacon(now, beacon);
@@ -256,7 +256,7 @@ void StandingTrees::handle_timeout(TimePoint now) {
   if (has_blocked_peer || std::ranges::any_of(trees_, &Tree::needs_update)) schedule_round(now);
 }
 
-void StandingTrees::update_uplinks() {
+void PrecomputedTrees::update_uplinks() {
   uplink_ = select_advertised_value(uplink_, to_kilobytes_per_second(transport_.get_uplink_rate()));
   std::vector<double> uplinks{static_cast<double>(uplink_)};
   peers_.visit_entries([&](LinkId, const Peer& peer) {
@@ -268,7 +268,7 @@ void StandingTrees::update_uplinks() {
       mean_uplink_, std::reduce(uplinks.begin(), uplinks.end()) / uplinks.size());
 }
 
-void StandingTrees::update_tree(TimePoint now, Tree& tree) {
+void PrecomputedTrees::update_tree(TimePoint now, Tree& tree) {
   const bool is_own_tree = is_own_key(tree.beacon.producer_key);
   std::vector<TreeNeighbor> neighbors;
   tree.revision = ++last_revision_;
@@ -280,7 +280,7 @@ void StandingTrees::update_tree(TimePoint now, Tree& tree) {
     neighbors.push_back(
         {link_id, to_milliseconds(transport_.get_link_statistics(link_id).min_rtt) / 2,
          compute_relative_uplink(peer.uplink, is_own_tree ? mean_uplink_ : peer.mean_uplink),
-         peer_history_.get_debt(link_id), &advertisement});
+         peer_history_.get_failure_score(link_id), &advertisement});
   });
   if (is_own_tree) {
     const int changed_count = tree.router.select_roots(neighbors);
@@ -289,7 +289,7 @@ void StandingTrees::update_tree(TimePoint now, Tree& tree) {
   tree.needs_update = !is_own_tree && tree.router.select_parents(neighbors, own_filter_, random_);
 }
 
-std::size_t StandingTrees::send_changes(LinkId link_id, Peer& peer) {
+std::size_t PrecomputedTrees::send_changes(LinkId link_id, Peer& peer) {
   TreeMessage message{uplink_, mean_uplink_};
   peer.sent_slots.resize(trees_.size());
   for (std::size_t slot = 0; slot < trees_.size(); ++slot) {
@@ -335,16 +335,16 @@ std::size_t StandingTrees::send_changes(LinkId link_id, Peer& peer) {
   return byte_count;
 }
 
-bool StandingTrees::has_own_trees(TimePoint now, const PublicKey& producer_key) const {
+bool PrecomputedTrees::has_own_trees(TimePoint now, const PublicKey& producer_key) const {
   const Tree* tree = find_tree(producer_key);
   return is_own_key(producer_key) && tree != nullptr && now >= tree->ready_time;
 }
 
-StandingLink StandingTrees::get_link_without_trees(LinkId link_id) const {
+PrecomputedLink PrecomputedTrees::get_link_without_trees(LinkId link_id) const {
   return {.relative_uplink = compute_relative_uplink(peers_.at(link_id).uplink, mean_uplink_)};
 }
 
-StandingLink StandingTrees::get_link(const PublicKey& producer_key, LinkId link_id) const {
+PrecomputedLink PrecomputedTrees::get_link(const PublicKey& producer_key, LinkId link_id) const {
   const Tree* tree = find_tree(producer_key);
   if (tree == nullptr || !can_carry_tree(link_id, *tree)) return {};
   const TreeAdvertisement& advertisement = peers_.at(link_id).get_advertisement(producer_key);
