@@ -30,6 +30,21 @@ def run_curl_examples(node, page_name):
     return run_example(node, "bash", "-euo", "pipefail", "-c", CURL_WRAPPER + script)
 
 
+def test_readme_starts_a_node_and_publishes_a_block(tmp_path):
+    (script,) = (block for block in extract_code_blocks("../README.md", "sh") if "publish" in block)
+    # A loaded machine may need longer, and may use the default ports.
+    script = script.replace("sleep 1", "until blockrelay status; do kill -0 $!; sleep 0.1; done")
+    script = script.replace("$PWD/build/release/bin", str(PROGRAM.parent))
+    addresses = dict.fromkeys(["BLOCKRELAY_LISTEN", "BLOCKRELAY_API_LISTEN"], "127.0.0.1:0")
+    output = subprocess.check_output(
+        ["bash", "-euo", "pipefail", "-c", f"trap 'jobs -p | xargs -r kill' ERR\n{script}wait $!"],
+        env=os.environ | addresses | {"TMPDIR": tmp_path},
+        text=True,
+        timeout=TIMEOUT_S,
+    )
+    assert re.search(r"^Tip +height 1,", output, re.MULTILINE)
+
+
 def test_api_page_publishes_a_block(node):
     assert '"added_count":1' in run_curl_examples(node, "api.md")
     assert node.get_status()["tip_height"] >= 1

@@ -1,7 +1,9 @@
-"""Properties of the source code that neither the compiler nor the linker checks."""
+"""Properties of the source tree that neither the compiler nor the linker checks."""
 
 import re
 from collections import defaultdict
+
+import pytest
 
 from node_process import REPOSITORY
 
@@ -18,13 +20,16 @@ def test_no_two_headers_define_the_same_type():
     assert {name: paths for name, paths in paths_by_type.items() if len(paths) > 1} == {}
 
 
-def test_every_false_value_names_an_existing_test():
+@pytest.mark.parametrize("page_name", ["false-values.md", "known-issues.md"])
+def test_every_row_names_an_existing_test(page_name):
+    patterns = {"*_test.cpp": r"^TEST(?:_F|_P)?\(\w+,\s+(\w+)\)", "test_*.py": r"^def (test_\w+)"}
     test_names = {
         name
-        for path in REPOSITORY.glob("tests/**/*_test.cpp")
-        for name in re.findall(r"^TEST(?:_F|_P)?\(\w+,\s+(\w+)\)", path.read_text(), re.MULTILINE)
+        for file_pattern, name_pattern in patterns.items()
+        for path in (REPOSITORY / "tests").rglob(file_pattern)
+        for name in re.findall(name_pattern, path.read_text(), re.MULTILINE)
     }
-    text = (REPOSITORY / "docs/false-values.md").read_text()
+    text = (REPOSITORY / "docs" / page_name).read_text()
     tables = re.findall(r"(?:^\|.*\n)+", text, re.MULTILINE)
     assert tables
     for table in tables:
@@ -33,3 +38,24 @@ def test_every_false_value_names_an_existing_test():
         for row in rows:
             names = {name.strip(" `") for name in row.split("|")[-2].split(",")}
             assert names - test_names == set(), row
+
+
+def list_anchors(path):
+    headings = re.findall(r"^#+ (.*)", path.read_text(), re.MULTILINE)
+    return [re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings]
+
+
+def test_every_relative_link_has_a_target():
+    patterns = ["*.md", "docs/*.md", "journal/*.md", "experiments/**/*.md"]
+    links = [
+        (page, page.parent / (file_name or page.name), anchor)
+        for pattern in patterns
+        for page in REPOSITORY.glob(pattern)
+        for file_name, anchor in re.findall(r"\]\(([\w./-]*)(?:#([\w-]+))?\)", page.read_text())
+    ]
+    assert links
+    assert [
+        f"{page}: {target}#{anchor}"
+        for page, target, anchor in links
+        if not target.exists() or (anchor and anchor not in list_anchors(target))
+    ] == []
