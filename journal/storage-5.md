@@ -108,14 +108,14 @@ preallocation, and `recover` needs the adoption of files.
   clears them after a sync of the directory. An older log lists only the removals that were in progress when it was copied.
 - **Zeroing the log's preallocated space,** so that a sync needs no commit of ext4's journal. Five runs gave 2.1 to 6.9 ms per save against 2.8 to 8.5, which is within the noise, for
   2 MiB of writes on each new node.
-- **Renaming a block's file before its commit,** as format 4 did. In 3 of 8 real power losses that left a block file without a record, which the node must keep. The rename now follows the
-  commit, and a start removes a temporary file without a record.
+- **Renaming a block's file after its commit,** so that a start can remove a temporary file without a record. With the rename first, 3 of 8 real power losses had left a block file without a record.
+  But a power loss that reverts the rename, and then a restore of the log, give the same bytes on disk as a crash before the commit, so that start deleted a held block. Only a third sync before `held` could
+  separate the two. The rename is first again, and a start keeps every complete file. The cost is one file per interrupted save, until the block is saved again or pruned.
 - **One spare space for all decisions.** On a full disk, 600 changes of the head used it up, and the prune that would have freed space then failed. Its last MiB is now for prunes and rejections.
 
 ## What remains
 
 - The log only grows on a full disk, so after 500 to 1,000 decisions all but prunes and rejections get 503. Format 4 reused its write-ahead log without a limit.
 - Damage to the log's last frame looks like a torn write if the index is lost too. That commit is then lost.
-- If a power loss reverts a rename, and an older log is restored before the next start, that start removes the block as an interrupted save.
 - A compaction reads the index, so it would copy a changed bit that SQLite's check cannot see. Only headers are verified when they are read.
 - A restore of the whole directory has the backup's decisions. No file could know the later ones.

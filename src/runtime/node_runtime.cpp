@@ -84,7 +84,7 @@ NodeRuntime::NodeRuntime(const RelayConfig& config, const NodeExtensions& extens
   if (const std::size_t file_count = store_.count_unrecorded_files(); file_count > 0) {
     logger_.write_log(LogSeverity::kWarning, "ignoring block files that the commit log lacks",
                       {{"file_count", std::to_string(file_count)},
-                       {"remedy", "to hold them, run `blockrelay recover`"}});
+                       {"remedy", "none after a crash; after a restore, `blockrelay recover`"}});
   }
   start_engine();
   buffer_prefaulter_ = start_buffer_prefaulter(*this);

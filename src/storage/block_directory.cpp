@@ -27,12 +27,8 @@ std::pair<std::string_view, std::string_view> split_block_file_name(std::string_
 
 }  // namespace
 
-BlockDirectory::BlockDirectory(FileSystem& file_system, std::string path, WriteMeter& write_meter,
-                               BlockPredicate has_record)
-    : file_system_(file_system),
-      path_(std::move(path)),
-      write_meter_(write_meter),
-      has_record_(std::move(has_record)) {
+BlockDirectory::BlockDirectory(FileSystem& file_system, std::string path, WriteMeter& write_meter)
+    : file_system_(file_system), path_(std::move(path)), write_meter_(write_meter) {
   // Start-up acts on the names that it finds, so they must be durable.
   file_system_.sync_directory(path_);
 }
@@ -135,41 +131,11 @@ void BlockDirectory::sync_temporary_file(const std::string& path, File& file) {
   }
 }
 
-void BlockDirectory::schedule_rename(const BlockId& block_id, const std::string& old_path,
-                                     std::string new_path, bool is_deferred) {
-  const std::lock_guard lock(rename_mutex_);
-  if ((is_deferred && !pending_renames_.contains(block_id)) || has_record_(block_id)) {
-    file_system_.rename_file(old_path, new_path);
-    // Until now, this may have been the only copy.
-    try_storage_operation([&] { remove_uncommitted_file(block_id); });
-  } else {
-    remove_uncommitted_file(block_id);
-    pending_renames_[block_id] = {old_path, std::move(new_path)};
-  }
-}
-
-void BlockDirectory::rename_committed_files() {
-  const std::lock_guard lock(rename_mutex_);
-  std::erase_if(pending_renames_, [&](const auto& entry) {
-    bool is_committed = false;
-    const bool is_success = try_storage_operation([&] {
-      is_committed = has_record_(entry.first);
-      if (is_committed) file_system_.rename_file(entry.second.first, entry.second.second);
-    });
-    return is_committed && is_success;
-  });
-}
-
-void BlockDirectory::remove_uncommitted_file(const BlockId& block_id) {
-  if (const auto entry = pending_renames_.extract(block_id))
-    file_system_.remove_file(entry.mapped().first);
-}
-
 void BlockDirectory::adopt_reference_file(const std::string& path, const BlockPtr& block,
                                           const PoolLogLease& lease) {
   DeferredBlock entry{block->block_id, wrap_block_in_memory(block), lease};
   const std::lock_guard lock(reference_mutex_);
-  schedule_rename(block->block_id, path, get_reference_path(block->block_id));
+  file_system_.rename_file(path, get_reference_path(block->block_id));
   replace_deferred_block(block->block_id, std::move(entry));
   release_temporary_file(path);
 }
@@ -177,7 +143,7 @@ void BlockDirectory::adopt_reference_file(const std::string& path, const BlockPt
 void BlockDirectory::adopt_deferred_file(const std::string& path, const BlockId& block_id) {
   const std::lock_guard lock(reference_mutex_);
   if (!find_deferred_block(block_id)) return;
-  schedule_rename(block_id, path, get_block_path(block_id), /*is_deferred=*/true);
+  file_system_.rename_file(path, get_block_path(block_id));
   release_temporary_file(path);
   close_block(block_id);
   file_system_.remove_file(get_reference_path(block_id));
@@ -216,7 +182,7 @@ std::uint64_t BlockDirectory::read_available_bytes() {
   return available_bytes;
 }
 
-void BlockDirectory::recover_files(const PoolLogFiles& log_files, const BlockPredicate& is_kept) {
+void BlockDirectory::recover_files(const PoolLogFiles& log_files) {
   std::vector<std::string> paths;
   file_system_.visit_directory(path_, [&](std::string_view name) {
     const auto [stem, suffix] = split_block_file_name(name);
@@ -230,17 +196,16 @@ void BlockDirectory::recover_files(const PoolLogFiles& log_files, const BlockPre
     return std::pair(path.ends_with(kTemporarySuffix), std::string_view(path));
   });
   try {
-    for (const std::string& path : paths) load_reference_file(path, log_files, is_kept);
+    for (const std::string& path : paths) load_reference_file(path, log_files);
   } catch (const std::bad_alloc&) {
     throw UnreadableDataError("the memory limit is too low to load blocks/*.references");
   }
   for (const std::string& path : paths) {
-    if (path.ends_with(kTemporarySuffix)) resolve_temporary_file(path, is_kept);
+    if (path.ends_with(kTemporarySuffix)) resolve_temporary_file(path);
   }
 }
 
-void BlockDirectory::load_reference_file(const std::string& path, const PoolLogFiles& log_files,
-                                         const BlockPredicate& is_kept) {
+void BlockDirectory::load_reference_file(const std::string& path, const PoolLogFiles& log_files) {
   const std::unique_ptr<File> file = file_system_.open_file(path, OpenMode::kRead);
   if (!file) return;
   const auto [block_id, block] = resolve_reference_file(*file, log_files);
@@ -249,8 +214,6 @@ void BlockDirectory::load_reference_file(const std::string& path, const PoolLogF
     if (path.ends_with(kReferenceSuffix)) file_system_.remove_file(path);
     return;
   }
-  if (path.ends_with(kTemporarySuffix) && !is_kept(*block_id))
-    return file_system_.remove_file(path);
   file->sync_data();
   if (path != get_reference_path(*block_id)) {
     file_system_.rename_file(path, get_reference_path(*block_id));
@@ -284,7 +247,7 @@ void BlockDirectory::complete_file(const std::string& temporary_path, const Bloc
     const std::unique_ptr<File> file = open_temporary_file(temporary_path);
     write_contents(*file);
     file->sync_data();
-    schedule_rename(block_id, temporary_path, get_block_path(block_id));
+    file_system_.rename_file(temporary_path, get_block_path(block_id));
   } catch (...) {
     // A retry must not reuse the file: after a failed sync, the next one may falsely succeed.
     file_system_.remove_file(temporary_path);
@@ -309,14 +272,8 @@ std::shared_ptr<const BlockContents> BlockDirectory::open_block(const BlockId& b
   // A save takes the mutex too, and must not wait for this read.
   const std::uint64_t initial_close_count = close_count_;
   lock.unlock();
-  std::string path = get_block_path(block_id);
-  std::unique_ptr<File> file;
-  if (const std::lock_guard rename_lock(rename_mutex_); pending_renames_.contains(block_id)) {
-    path = pending_renames_.at(block_id).first;
-    file = open_existing_file(path);
-  }
-  auto reader = std::make_shared<const BlockFileReader>(
-      file ? std::move(file) : open_existing_file(path), path);
+  const std::string path = get_block_path(block_id);
+  auto reader = std::make_shared<const BlockFileReader>(open_existing_file(path), path);
   if (reader->get_signed_header().block_id != block_id) {
     throw DamagedBlockError(fmt::format("block file {} contains block {}", quote_text(path),
                                         to_hex(reader->get_signed_header().block_id)));
@@ -330,8 +287,6 @@ std::shared_ptr<const BlockContents> BlockDirectory::open_block(const BlockId& b
 
 void BlockDirectory::remove_block(const BlockId& block_id) {
   if (find_deferred_block(block_id) || is_unresolved(block_id)) remove_reference_file(block_id);
-  if (const std::lock_guard lock(rename_mutex_); pending_renames_.contains(block_id))
-    remove_uncommitted_file(block_id);
   file_system_.remove_file(get_block_path(block_id));
   close_block(block_id);
 }
@@ -355,12 +310,10 @@ bool BlockDirectory::has_block_file(const BlockId& block_id) {
   }
 }
 
-void BlockDirectory::resolve_temporary_file(const std::string& path,
-                                            const BlockPredicate& is_kept) {
+void BlockDirectory::resolve_temporary_file(const std::string& path) {
   try {
     const BlockFileReader reader(open_existing_file(path), path);
     const BlockId& block_id = reader.get_signed_header().block_id;
-    if (!is_kept(block_id)) return file_system_.remove_file(path);
     reader.verify_checksums();
     open_existing_file(path)->sync_data();
     file_system_.rename_file(path, get_block_path(block_id));

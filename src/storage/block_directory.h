@@ -11,24 +11,17 @@
 
 namespace blockrelay {
 
-/// A block is written to a temporary file whose directory entry is already durable, then synced,
-/// and renamed once the commit log has it. A crash therefore leaves no block file without a record.
-/// The rename is not synced, which removes one fsync from the critical path: after a power loss the
-/// complete file has either name, and start-up repeats the rename.
+/// A block is written to a temporary file whose directory entry is already durable, then synced
+/// and renamed. The rename is not synced, which removes one fsync from the critical path: after a
+/// power loss the complete file has either name, and start-up repeats the rename.
 /// A block with a reference file is deferred. It counts as having a block file, and is read from
 /// memory.
 /// Thread safety: all functions may run concurrently, except those marked start-up only.
 class BlockDirectory {
  public:
-  using BlockPredicate = std::function<bool(const BlockId&)>;
+  /// The directory must exist.
+  BlockDirectory(FileSystem& file_system, std::string path, WriteMeter& write_meter);
 
-  /// The directory must exist. has_record tells whether the index has a block's contents.
-  BlockDirectory(FileSystem& file_system, std::string path, WriteMeter& write_meter,
-                 BlockPredicate has_record);
-
-  /// Call after the commit of events. If a rename fails, the temporary file is read until a later
-  /// call or a start has renamed it.
-  void rename_committed_files();
   /// Creates or replaces the block's file.
   void write_block(const Block& block);
   // As in BlockStore. Each append first calls prepare_append, which may throw.
@@ -68,9 +61,10 @@ class BlockDirectory {
   // Start-up only.
   /// Precedes the others. Defers the block of each reference file, even under a temporary name. A
   /// file whose log is missing or damaged is unresolved. It stays until its block is saved or
-  /// removed, because the operator may restore the log. Renames each complete temporary file for
-  /// whose block is_kept holds, and removes the rest. Throws if a file is unreadable.
-  void recover_files(const PoolLogFiles& log_files, const BlockPredicate& is_kept);
+  /// removed, because the operator may restore the log. Renames each other temporary file that is
+  /// complete, even without a record: a restored log looks like an interrupted save. Removes the
+  /// rest. Throws if a file is unreadable.
+  void recover_files(const PoolLogFiles& log_files);
   std::set<BlockId> list_unresolved_blocks();
   /// Ignores the files whose names this class does not generate.
   void scan_files(const std::function<void(const BlockId&)>& visitor);
@@ -93,15 +87,8 @@ class BlockDirectory {
                      const std::function<void(File&)>& write_contents);
   std::string get_block_path(const BlockId& block_id) const;
   std::string get_reference_path(const BlockId& block_id) const;
-  void load_reference_file(const std::string& path, const PoolLogFiles& log_files,
-                           const BlockPredicate& is_kept);
-  void resolve_temporary_file(const std::string& path, const BlockPredicate& is_kept);
-  /// Renames a synced temporary file now if its block has a record, and otherwise at its commit.
-  /// The file of a deferred block waits only if its reference file does.
-  void schedule_rename(const BlockId& block_id, const std::string& old_path, std::string new_path,
-                       bool is_deferred = false);
-  /// Requires rename_mutex_.
-  void remove_uncommitted_file(const BlockId& block_id);
+  void load_reference_file(const std::string& path, const PoolLogFiles& log_files);
+  void resolve_temporary_file(const std::string& path);
   bool is_unresolved(const BlockId& block_id);
   void remove_reference_file(const BlockId& block_id);
   void release_temporary_file(const std::string& path);
@@ -114,11 +101,6 @@ class BlockDirectory {
   FileSystem& file_system_;
   const std::string path_;
   WriteMeter& write_meter_;
-  const BlockPredicate has_record_;
-
-  std::mutex rename_mutex_;
-  /// The present and the future path of each file that awaits its commit.
-  std::map<BlockId, std::pair<std::string, std::string>> pending_renames_;
 
   std::mutex temporary_mutex_;
   std::vector<std::string> temporary_paths_;

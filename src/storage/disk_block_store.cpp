@@ -33,17 +33,13 @@ UpdateKind get_record_kind(std::string_view name) {
 DiskBlockStore::DiskBlockStore(const DiskStoreOptions& options, FileSystem& file_system)
     : IndexReader(std::make_unique<IndexWriter>(options, file_system), file_system),
       log_files_(file_system, options.data_directory, write_meter_, options.initial_log_sequence),
-      directory_(file_system, options.data_directory + "/blocks", write_meter_,
-                 std::bind_front(&IndexReader::has_contents, this)) {
+      directory_(file_system, options.data_directory + "/blocks", write_meter_) {
   IndexWriter& writer = get_writer();
   writer.check_chain_id(options.chain_id);
   try {
     writer.run_with_reserve([&] {
-      const bool adopts_files = !writer.read_record(kAdoptionRecord).empty();
-      directory_.recover_files(log_files_, [&](const BlockId& block_id) {
-        return adopts_files || has_contents(block_id);
-      });
-      if (!adopts_files) return;
+      directory_.recover_files(log_files_);
+      if (writer.read_record(kAdoptionRecord).empty()) return;
       const std::vector<BlockId> deleted_ids =
           adopt_block_files(directory_, *this, options.chain_id);
       if (was_format_4_index_current(file_system, options.data_directory, writer)) {
@@ -157,7 +153,6 @@ void DiskBlockStore::append_events(std::span<const BlockEvent> events,
     unused_ids = updater.append_events(events, headers);
   });
   for (const BlockId& block_id : unused_ids) unused_files_.remove_block(block_id);
-  directory_.rename_committed_files();
   // collect_garbage reports the error.
   try_storage_operation([&] { unused_files_.retry_removals(); });
 }

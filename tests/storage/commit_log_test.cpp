@@ -255,7 +255,7 @@ TEST_F(CommitLogTest, RecoveryHoldsNoDescendantOfARejectedBlock) {
   EXPECT_EQ(store->find_entry(chain[5]->block_id).value().availability, Availability::kRejected);
 }
 
-TEST_F(CommitLogTest, InterruptedSaveLeavesAFileOnlyIfItsBlockIsHeld) {
+TEST_F(CommitLogTest, FileOfAnInterruptedSaveIsHeldOrEndsWithTheNextPrune) {
   bool has_crashed = true;
   for (std::uint64_t index = 0; has_crashed; ++index) {
     SCOPED_TRACE(index);
@@ -269,7 +269,10 @@ TEST_F(CommitLogTest, InterruptedSaveLeavesAFileOnlyIfItsBlockIsHeld) {
     store.reset();
     disk->restart();
     open_store();
-    ASSERT_EQ(has_file(chain[0]), store->get_totals().held_count == 1);
+    ASSERT_EQ(store->get_totals().held_count + store->count_unrecorded_files(),
+              has_file(chain[0]) ? 1U : 0U);
+    store->prune_blocks(2);
+    ASSERT_FALSE(has_file(chain[0]));
   }
 }
 

@@ -134,6 +134,8 @@ TEST_F(PoolLogTest, OlderCommitLogLosesNoDeferredBlock) {
   fill_pool(*block);
   log_pool();
   hold_by_references(block);
+  // A power loss has reverted the rename.
+  disk.rename_file(list_paths(".references").at(0), "/data/blocks/99.incoming");
   // Erases the commit of the block, which follows those of the snapshot and the owner.
   const std::string log_path = list_paths(".commits").at(0);
   store.reset();
@@ -146,7 +148,7 @@ TEST_F(PoolLogTest, OlderCommitLogLosesNoDeferredBlock) {
   EXPECT_EQ(list_paths(".block").size(), 1U);
 }
 
-TEST_F(PoolLogTest, InterruptedSaveByReferencesLeavesNoFile) {
+TEST_F(PoolLogTest, FileOfAnInterruptedSaveByReferencesEndsWithTheNextPrune) {
   for (const bool writes_block_file : {false, true}) {
     fill_pool(*block);
     log_pool();
@@ -157,6 +159,9 @@ TEST_F(PoolLogTest, InterruptedSaveByReferencesLeavesNoFile) {
     }
     if (writes_block_file) store->write_deferred_blocks();
     restart(/*loses_power=*/false);
+    EXPECT_EQ(store->get_totals().held_count, 0U);
+    EXPECT_EQ(store->count_unrecorded_files(), 1U);
+    store->prune_blocks(store->get_totals().prune_height + 2);
     EXPECT_TRUE(list_paths(".block").empty() && list_paths(".references").empty());
   }
 }

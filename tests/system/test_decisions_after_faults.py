@@ -130,11 +130,7 @@ def test_uncommitted_child_of_a_rejected_block_is_not_relayed(node, start_node, 
 
         wait_until(publish_and_check_failure, "a failed commit", timeout_s=60)
         (child_id,) = node.publish_chain(1, parent_id)
-        header = bytes.fromhex(read_block(node, child_id).get_json()["header"])
-        wait_until(
-            lambda: any(header in path.read_bytes() for path in block_directory.glob("*.incoming")),
-            "the file of the child",
-        )
+        wait_until(get_block_path(receiver, child_id).exists, "the file of the child")
         node.stop()
         reject_block(receiver, parent_id).get_json()
         peer = start_node(receiver)

@@ -7,7 +7,7 @@ import pytest
 from block_format import encode_list
 from disk_faults import get_commit_log
 from ledger_requests import prune_blocks, read_block, reject_block, set_head, undo_rejection
-from node_process import run_program
+from node_process import CHAIN_ID, run_program
 from system_call_faults import inject_errors
 
 SYNC_CALLS = "fsync,fdatasync"
@@ -70,13 +70,15 @@ def test_decision_that_the_index_refuses_has_no_effect_after_a_restart(node):
     assert read_state(node, block_ids) == expected_state
 
 
-def test_failed_rename_is_repeated_at_the_next_save(node):
+def test_save_with_a_failed_rename_is_repeated(node):
     # A start creates 16 temporary files, and uses the last one first.
     with inject_errors(node, node.directory / "blocks/15.incoming", "rename,renameat,renameat2"):
-        (first_id,) = node.publish_chain(1)
+        response = node.send_request("POST", f"/v1/blocks?parent={CHAIN_ID}", encode_list([b"a"]))
+        assert response.status == 503
+    node.wait_for_status(tip_height=1)
+    first_id = node.get_status()["tip_id"]
     assert read_block(node, first_id).status == 200
-    (second_id,) = node.publish_chain(1, first_id)
-    assert {path.stem for path in node.directory.glob("blocks/*.block")} == {first_id, second_id}
+    assert {path.stem for path in node.directory.glob("blocks/*.block")} == {first_id}
 
 
 def test_repeated_prune_needs_a_sync_after_a_failed_commit(node):

@@ -229,9 +229,6 @@ def test_snapshot_from_before_an_undo_keeps_blocks_with_temporary_names(node, ki
     assert_blocks_are_readable(node, block_ids)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=FileNotFoundError, reason="the file looks like an interrupted save"
-)
 def test_older_log_deletes_no_block_with_a_temporary_name(node, tmp_path):
     copy_running_node(node, tmp_path / "backup")
     (block_id,) = node.publish_chain(1)
@@ -241,6 +238,11 @@ def test_older_log_deletes_no_block_with_a_temporary_name(node, tmp_path):
     shutil.copytree(tmp_path / "backup", node.directory, dirs_exist_ok=True)
     node.start()
     assert path.stat().st_size > 0
+    assert read_block(node, block_id).status == 404
+    node.stop()
+    recover_storage(node)
+    node.start()
+    assert_blocks_are_readable(node, [block_id])
 
 
 def test_recovery_before_the_start_keeps_a_block_with_a_temporary_name(node, tmp_path):
