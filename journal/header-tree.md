@@ -80,5 +80,7 @@ connection, also for those that nobody holds. A wiped region would need a second
 - **A peer on a full disk cannot save headers,** so its depth stays low, and a node behind it is ready after the 70 s timeout. It then answered 404. Three changes fix that:
   - The peer lists its unsaved headers, which covers any region behind it, for up to 2,048 headers.
   - Beyond those it reports depth 0, and no timeout runs while all voters do. Two tests had demanded opposite answers to that input. A wrong 404 matters more than a sole voter's false claim.
-  - The timeout no longer sets the depth to 64. The node follows its best voter instead, so a line of nodes behind the peer answers 503. Nodes that are each other's voters still count up,
-    as they do in a partition; ignoring the peer there is what lets a network with one liar start.
+  - The timeout no longer sets the depth to 64. The node follows its best voter instead, so a line of nodes behind the peer answers 503.
+  - Nodes that are each other's voters still counted up after the timeout, and answered 404. Never ignoring a peer would let one liar keep a restarted network at 503 for ever. The full disk differs
+    from the liar in its evidence: valid headers above the tip whose blocks nobody supplies. While a node has those and no complete peer, it keeps following its lowest peer. If the region already holds every
+    block that the full peer lists, it receives exactly what a liar sends, and counts up as in a partition.

@@ -171,7 +171,7 @@ void PeerSet::update_readiness(TimePoint now) {
   target_finder.update_target(
       now, holder_client,
       has_delayed_blocks ? links.get_chosen_links() & links.get_active_links() : LinkSet(),
-      readiness.is_catching_up(), progress);
+      is_starting || readiness.is_catching_up(), progress);
   if (is_starting || readiness.is_catching_up() ||
       progress.target_height > progress.tip_height + 1) {
     const LinkSet voter_links = get_voter_links();

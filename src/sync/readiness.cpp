@@ -107,8 +107,12 @@ bool ReadinessTracker::update_header_depth(TimePoint now) {
   }
   const bool is_awaiting = await_voters(now, &PeerProgress::header_log);
   std::size_t depth = count_votes(&PeerProgress::header_log).max_depth;
+  // A peer that lists headers but supplies no block may have a full disk, and further headers
+  // behind it. Its neighbours must not raise each other's depth.
+  const bool is_cut_off = depth < kMaxHeaderDepth &&
+                          progress_.pending_height.value_or(UINT64_MAX) > progress_.tip_height;
   for (const PeerProgress& peer : progress_.peers) {
-    if (is_awaiting) depth = std::min(depth, peer.header_log.sync_depth);
+    if (is_awaiting || is_cut_off) depth = std::min(depth, peer.header_log.sync_depth);
   }
   header_depth_ = std::clamp(depth + 1, header_depth_, kMaxHeaderDepth);
   return has_all_headers() || !is_awaiting;

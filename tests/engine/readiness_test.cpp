@@ -363,13 +363,22 @@ TEST_P(ReadinessTest, MutualVotersBehindAFullDiskCauseNoDenial) {
   full_peer.engine->add_peer(get_time(),
                              {start_header_peer(headers).get_node_id(), "127.0.0.1", 1});
   advance_time(3s);
-  const auto nodes = create_line(2);
+  const auto nodes = create_line(3);
   configure_peer(*nodes.front(), full_peer);
   for (TestNode* node : nodes) start_node(*node);
-  const bool has_all_headers =
-      run_until([&] { return get_status(*nodes.back()).has_all_headers; }, 120s);
+  const auto has_all_headers = [&](TestNode* node) { return get_status(*node).has_all_headers; };
+  EXPECT_FALSE(run_until([&] { return std::ranges::any_of(nodes, has_all_headers); }, 120s));
   ASSERT_FALSE(nodes.back()->store.find_header(chain.back()->block_id));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_all_headers), "has_all_headers");
+  full_peer.store.failure = MemoryStore::Failure::kNone;
+  ASSERT_TRUE(run_until([&] { return std::ranges::all_of(nodes, has_all_headers); }));
+  EXPECT_TRUE(nodes.back()->store.find_header(chain.back()->block_id));
+}
+
+TEST_P(ReadinessTest, MutualVotersBesideALiarHaveAllHeadersAfterTheTimeout) {
+  const auto nodes = create_line(3);
+  configure_peer(*nodes.front(), start_lying_peer(0));
+  for (TestNode* node : nodes) start_node(*node);
+  EXPECT_TRUE(run_until([&] { return get_status(*nodes.front()).has_all_headers; }, 80s));
 }
 
 TEST_P(ReadinessTest, OutdatedInboundPeerEndsNoRestartBehindWipedPeers) {
