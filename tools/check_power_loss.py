@@ -1,6 +1,8 @@
 #!/usr/bin/env python3
 """Checks that confirmed blocks and events survive a power loss. Start `load`, cut the power of
---data-directory's disk while it runs, then run `check`. Repeat on the same directories."""
+--data-directory's disk while it runs, then run `check`. Repeat on the same directories.
+For an upgrade: `load` with the earlier release, `copy`, then cut the power during `migrate`, and
+run `check`."""
 
 import sys
 from pathlib import Path

@@ -5,6 +5,7 @@ import os
 import signal
 import subprocess
 import sys
+from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
@@ -13,19 +14,22 @@ from local_node import CheckError
 from node_process import BIN_DIRECTORY, REPOSITORY, run_program, wait_until
 from power_loss.check import check_height_index
 
+PREVIOUS_PROGRAM = os.environ.get("BLOCKRELAY_PREVIOUS_PROGRAM")
+
 
 def make_command(name, directory, options):
+    """A --bin-directory in options overrides the default."""
     command = [sys.executable, REPOSITORY / "tools/check_power_loss.py", name]
     command += ["--bin-directory", BIN_DIRECTORY, "--data-directory", directory / "data"]
     return [*command, "--record-directory", directory, *options]
 
 
 def read_entries(directory, entry_type):
-    """Returns the entries of node0 and of the ledger's node."""
-    names = ("node0", "ledger-node")
+    """Returns the entries of node0, or the heights of the ledger's node."""
+    name = "ledger-node" if entry_type == "heights" else "node0"
     path = directory / "record.jsonl"
     entries = map(json.loads, path.read_text().split("\n")[:-1] if path.exists() else [])
-    return [entry for entry in entries if entry["type"] == entry_type and entry["node"] in names]
+    return [entry for entry in entries if entry["type"] == entry_type and entry["node"] == name]
 
 
 def run_and_kill_load(directory, options=()):
@@ -63,6 +67,20 @@ def test_blocks_survive_with_the_pool_log(tmp_path):
     run_and_kill_load(tmp_path, ["--pool-log"])
     assert any(tmp_path.glob("data/node0/pool/*.log"))
     assert "every node has delivered all" in run_check(tmp_path, 0, ["--pool-log"])
+
+
+@pytest.mark.skipif(not PREVIOUS_PROGRAM, reason="BLOCKRELAY_PREVIOUS_PROGRAM is unset")
+def test_interrupted_upgrade_is_reported_and_loses_nothing(tmp_path):
+    run_and_kill_load(tmp_path, ["--bin-directory", Path(PREVIOUS_PROGRAM).parent])
+    subprocess.run(make_command("copy", tmp_path, ["--copy-count", "1"]), check=True)
+    directory = tmp_path / "data/copy-000/ledger-node"
+    # Stops the upgrade of the first node at the rename of its snapshot.
+    strace = ["strace", "-f", "-o", os.devnull, "-P", directory / "blocks/commits.new"]
+    strace += ["-e", "inject=rename,renameat,renameat2:error=EIO:signal=SIGKILL"]
+    result = subprocess.run([*strace, *make_command("migrate", tmp_path, [])], capture_output=True)
+    assert b"ledger-node exited with status -9" in result.stderr
+    output = run_check(tmp_path, expected_status=0)
+    assert "copy-000/ledger-node: index upgraded, no commit log" in output
 
 
 def test_check_detects_a_deleted_block_file(tmp_path):

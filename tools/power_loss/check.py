@@ -132,7 +132,8 @@ def check_nodes(cluster: Cluster, record: Record) -> None:
     reference_file_count = len(list(cluster.directory.glob("*/blocks/*.references")))
     print(f"blocks that depend on the pool log: {reference_file_count}", flush=True)
     with cluster.run_node(LEDGER_NODE_NAME, record.public_key) as ledger_client:
-        check_decisions(cluster, ledger_client, record)
+        events = _read_event_log(cluster.directory / LEDGER_NODE_NAME)
+        check_decisions(cluster, ledger_client, record, events)
     logs = {}
     for name in NODE_NAMES:
         with cluster.run_node(name, record.public_key):

@@ -23,6 +23,9 @@ class Cluster(NodeLauncher):
         self.uses_pool_log = uses_pool_log
         self.timeout_s = timeout_s
 
+    def replace_directory(self, directory: Path) -> "Cluster":
+        return Cluster(self._program, directory, self.timeout_s, self.uses_pool_log)
+
     def create_nodes(self) -> str:
         """Returns the producer's public key. Calls no fsync: the program must do so itself."""
         self.directory.mkdir(parents=True, exist_ok=True)

@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from blockrelay_client import BlockRejectedError, RelayClient
+from blockrelay_client import ApiError, BlockRejectedError, Event, Producer, RelayClient
 from local_node import CheckError
 
 from .cluster import LEDGER_NODE_NAME, Cluster
@@ -20,6 +20,12 @@ def make_decisions(client: RelayClient, record: Record) -> None:
     status = client.get_status()
     if "head_id" not in status:  # An older program, whose directory the next start upgrades.
         return
+    producers: list[Producer] = [
+        {"key": status["producer_key"]},
+        {"key": "ab" * 32, "last_height": 7},
+    ]
+    client.set_producers(producers)
+    record.append_entry("producers", producers=client.get_producers())
     head_id = status["head_id"] or status["chain_id"]
     # Differs in each load, because the previous one may have rejected its block at this height.
     invalid_extra = b"invalid %d" % len(record.publish_counts)
@@ -38,7 +44,19 @@ def make_decisions(client: RelayClient, record: Record) -> None:
         record.append_entry("heights", node=LEDGER_NODE_NAME, heights=heights)
 
 
-def check_decisions(cluster: Cluster, client: RelayClient, record: Record) -> None:
+def _check_retained_events(events: list[Event], record: Record) -> None:
+    """events is the node's log, which omits the pruned and rejected blocks."""
+    event_ids = {(event.type, event.block_id): event.id for event in events}
+    held_ids = {event.block_id for event in events}
+    for event in record.events[LEDGER_NODE_NAME]:
+        event_id = event_ids.get((event.type, event.block_id))
+        if event.block_id in held_ids and event_id != event.id:
+            raise CheckError(f"{LEDGER_NODE_NAME}: {event} has {event_id=}")
+
+
+def check_decisions(
+    cluster: Cluster, client: RelayClient, record: Record, events: list[Event]
+) -> None:
     status = client.get_status()
     heights = {
         "head_height": status["head_height"],
@@ -48,6 +66,9 @@ def check_decisions(cluster: Cluster, client: RelayClient, record: Record) -> No
     for name, confirmed_height in record.heights.items():
         if heights[name] < confirmed_height:
             raise CheckError(f"{LEDGER_NODE_NAME}: {name}={heights[name]}, but {confirmed_height=}")
+    if record.producers and (producers := client.get_producers()) != record.producers:
+        raise CheckError(f"{LEDGER_NODE_NAME}: {producers=}, expected {record.producers}")
+    _check_retained_events(events, record)
     for block_id in record.rejected_ids:
         try:
             client.get_block(block_id)
@@ -71,4 +92,14 @@ def _has_only_listed_files(client: RelayClient, directory: Path) -> bool:
     status = client.get_status()
     heights = range(max(status["prune_height"], 1), status["tip_height"] + 1)
     block_ids = {block["block_id"] for height in heights for block in client.list_blocks(height)}
-    return block_ids == {path.stem for path in directory.glob("blocks/*.block")}
+    file_ids = {path.stem for path in directory.glob("blocks/*.block")}
+    return block_ids <= file_ids and all(_is_unknown(client, key) for key in file_ids - block_ids)
+
+
+def _is_unknown(client: RelayClient, block_id: str) -> bool:
+    """An interrupted save leaves a file without a record. A deleted block gets 410 instead."""
+    try:
+        client.get_block(block_id)
+    except ApiError as error:
+        return error.status == 404
+    return False

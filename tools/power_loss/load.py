@@ -107,10 +107,10 @@ def _publish_blocks(
         time.sleep(generator.uniform(0, MAX_PUBLISH_INTERVAL_S))
 
 
-def _record_events(name: str, clients: Clients, record: Record) -> None:
+def _record_events(name: str, client: RelayClient, record: Record) -> None:
     """Resumes after the previous load's last event, so the record is a prefix of the event log."""
     last_event_id = record.events[name][-1].id if record.events[name] else None
-    for event in clients[name].follow_events(last_event_id, reconnect_timeout_s=0):
+    for event in client.follow_events(last_event_id, reconnect_timeout_s=0):
         record.append_entry("event", node=name, event=asdict(event))
 
 
@@ -129,8 +129,9 @@ def _run_workers(
             errors.put(f"{name}: {error}")
 
     workers = [(partial(make_decisions, ledger_client, record), LEDGER_NODE_NAME)]
+    for name, client in {**clients, LEDGER_NODE_NAME: ledger_client}.items():
+        workers.append((partial(_record_events, name, client, record), name))
     for name in clients:
-        workers.append((partial(_record_events, name, clients, record), name))
         publish = partial(_publish_blocks, name, clients, record, seed, cluster.uses_pool_log)
         workers.append((publish, name))
     for arguments in workers:

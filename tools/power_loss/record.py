@@ -7,7 +7,7 @@ from collections import defaultdict
 from pathlib import Path
 from typing import Any
 
-from blockrelay_client import Event
+from blockrelay_client import Event, Producer
 from local_node import CheckError
 
 
@@ -23,6 +23,9 @@ class Record:
         self.events: defaultdict[str, list[Event]] = defaultdict(list)  # By node.
         self.heights: dict[str, int] = {}  # Of the ledger's node, by status field.
         self.rejected_ids: list[str] = []
+        self.producers: list[Producer] = []  # Of the ledger's node.
+        # Whether each node that the latest `migrate` started had opened its API.
+        self.migrated_nodes: dict[str, bool] = {}
         self._lock = threading.Lock()
         *lines, partial_line = (path.read_bytes() if path.exists() else b"").split(b"\n")
         if partial_line:  # The writer was killed inside a write.
@@ -54,5 +57,11 @@ class Record:
                 self.heights |= entry["heights"]
             case "rejection":
                 self.rejected_ids += entry["block_ids"]
+            case "producers":
+                self.producers = entry["producers"]
+            case "migration_start":
+                self.migrated_nodes = {}
+            case "migration_progress":
+                self.migrated_nodes[entry["node"]] = entry["is_serving"]
             case entry_type:
                 raise ValueError(f"type={entry_type!r} is unknown")
