@@ -21,7 +21,7 @@ def make_decisions(client: RelayClient, record: Record) -> None:
     if "head_id" not in status:  # An older program, whose directory the next start upgrades.
         return
     producers: list[Producer] = [
-        {"key": status["producer_key"]},
+        {"key": str(status["producer_key"])},
         {"key": "ab" * 32, "last_height": 7},
     ]
     client.set_producers(producers)
