@@ -119,6 +119,7 @@ void NodeObserver::check_event(TimePoint time, NodeIndex node, Subscription& sub
   if (event.type == "pruned" && event.height <= checker.get_prune_height(node)) return;
   subscription.next_index = checker.skip_pruned_events(node, subscription.next_index, event);
   checker.check_event(time, node, subscription.next_index++, event);
+  if (event.type == "held") context_.last_held_time = time;
   if (event.type == "delivered") handle_delivery_(node);
 }
 

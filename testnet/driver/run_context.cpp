@@ -78,8 +78,9 @@ bool RunContext::has_temporary_fault() const {
 }
 
 bool RunContext::has_observation_timed_out() const {
-  return !has_temporary_fault() &&
-         cluster.get_time() >= last_change_time + options.observation_timeout;
+  const TimePoint start_time =
+      std::clamp(last_held_time, last_change_time, last_change_time + options.max_backlog_duration);
+  return !has_temporary_fault() && cluster.get_time() >= start_time + options.observation_timeout;
 }
 
 void RunContext::wait_until(std::string description, Duration timeout,

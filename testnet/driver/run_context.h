@@ -42,7 +42,8 @@ struct RunContext {
   bool has_failed(NodeIndex node) const;
   /// Returns whether an active fault is scheduled to end.
   bool has_temporary_fault() const;
-  /// Returns whether observation_timeout has passed since last_change_time, and no fault will end.
+  /// Returns whether observation_timeout and its extension have passed since last_change_time, and
+  /// no fault will end.
   bool has_observation_timed_out() const;
 
   /// Polls condition, and runs task once it is true. The run fails if timeout passes first;
@@ -68,6 +69,8 @@ struct RunContext {
   std::vector<NodeProcess> processes;
   /// The latest publish call, restart, or start or end of a fault.
   TimePoint last_change_time;
+  /// The latest held event of any local node.
+  TimePoint last_held_time;
 };
 
 /// How often the driver evaluates conditions over all nodes. No measured time depends on it.

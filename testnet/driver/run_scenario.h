@@ -20,6 +20,9 @@ struct RunOptions {
   bool is_verbose = false;
   /// Observation ends at the latest this long after the last publish call, restart or heal.
   Duration observation_timeout = 15s;
+  /// Extends the observation by at most this long, while some node holds a further block within
+  /// every observation_timeout.
+  Duration max_backlog_duration = 0s;
   /// Host 0 writes the files. Every host returns the same exit code and summary.
   HostShare share;
   /// Reads back and prunes the blocks that no node needs any more, before each round.

@@ -6,6 +6,19 @@
 #include "testnet/simulator/long_faults.h"
 
 namespace blockrelay::testnet {
+namespace {
+
+/// An open-loop burst can exceed what the links carry within the observation timeout. The relay
+/// must be no slower than the slowest uplink if it sent every block whole to all its peers.
+Duration get_max_backlog_duration(const Scenario& scenario) {
+  const WorkloadSettings& workload = scenario.workload;
+  if (!workload.open_loop) return 0s;
+  const double bits =
+      8.0 * workload.block_count * workload.block_bytes * scenario.network.peer_count.maximum;
+  return from_seconds(bits / (scenario.network.uplink_mbps.minimum * 1e6));
+}
+
+}  // namespace
 
 std::vector<std::string> run_random_seed(std::uint64_t seed, RunOptions options) {
   Random random(derive_seed(seed, "options"));
@@ -19,6 +32,7 @@ std::vector<std::string> run_random_seed(std::uint64_t seed, RunOptions options)
   if (seed % 13 < 5) simulation.pool_log_mode = PoolLogMode::kOn;
   try {
     const Scenario scenario = generate_random_scenario(seed);
+    options.max_backlog_duration = get_max_backlog_duration(scenario);
     const RunResult result = simulate_scenario(scenario, options, simulation);
     const std::string& directory = options.output_directory;
     if (result.violations.empty() && seed % 2 == 0) {

@@ -48,6 +48,26 @@ TEST(Simulation, NodesAreCorrectAgainAfterAFlood) {
   }
 }
 
+TEST(Simulation, ExtendsTheObservationOfABacklogOnlyUpToItsBound) {
+  const Scenario scenario{.network = {.node_count = 6, .peer_count = {2, 3}, .uplink_mbps = {2, 2}},
+                          .workload = {.block_count = 12,
+                                       .block_interval_s = 0.001,
+                                       .block_bytes = 100'000,
+                                       .transaction_count = 100,
+                                       .miss_percent = {100, 100},
+                                       .producer_count = 1,
+                                       .open_loop = true}};
+  const auto has_violation = [&](Duration timeout, Duration max_backlog_duration) {
+    const RunOptions options{.observation_timeout = timeout,
+                             .max_backlog_duration = max_backlog_duration};
+    return !simulate_scenario(scenario, options, {.fidelity = Fidelity::kReal}).violations.empty();
+  };
+  // The producer's uplink needs 4.8 s.
+  EXPECT_FALSE(has_violation(3s, 60s));
+  EXPECT_TRUE(has_violation(3s, 500ms));
+  EXPECT_TRUE(has_violation(20ms, 60s));
+}
+
 TEST(Simulation, ReportDependsOnlyOnTheScenario) {
   Scenario scenario = generate_random_scenario(3);
   scenario.network.loss_percent = {1, 3};

@@ -38,3 +38,9 @@ def test_peers_of_a_slow_sole_holder_recover_at_a_third_of_its_rate(tmp_path):
 def test_chain_below_the_series_threshold_builds_no_backlog(tmp_path):
     blocks = simulate_scenario("chain-below-series-threshold", tmp_path)["blocks"]
     assert max(block["t95_ms"] for block in blocks) <= 3000
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="every stream has a fixed cost")
+def test_burst_of_small_blocks_takes_at_most_twice_its_limit(tmp_path):
+    last_block = simulate_scenario("burst-of-small-blocks", tmp_path)["blocks"][-1]
+    assert last_block["t95_ms"] <= 2 * last_block["limit_ms"]
