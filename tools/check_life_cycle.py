@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Checks a ledger's life cycle on real relays; see docs/promises.md."""
+"""Checks a ledger's life cycle on real relays; see docs/fault-tests.md."""
 
 import sys
 
