@@ -24,6 +24,7 @@ std::unique_ptr<Distributor> create_relay_distributor(StreamState& state);
 /// - The producer gives each stripe to one peer, its root, so that its uplink sends nothing twice.
 /// - A stripe's share of the uplink follows the symbols that most peers confirm.
 /// - A stripe gets a further root if it stops spreading, or if the uplink would be idle.
+/// - While no symbol has reached any peer, each stripe returns to its first root.
 /// - Of a segment it sends the typical need, and more only when no segment has such symbols left.
 ///   Rationale: the roots' limits are the highest of all nodes, including every wrong estimate.
 /// state must outlive the result.

@@ -25,22 +25,11 @@ class ProducerDistributor final : public Distributor {
     if (!std::exchange(has_started_, true)) adopt_precomputed_roots(now);
     update_confirmations(now);
     if (state_.segment) return plan_segment_flows(now, queued_symbol_count, flows);
-    // All failures are recorded first, so that no stalled stripe moves to another one's root.
-    for (std::uint32_t index = 0; index < stripes_.size(); ++index) {
-      if (!is_stalled(now, index)) continue;
-      const std::optional<LinkId> root = std::exchange(stripes_[index].latest_root, std::nullopt);
-      for (StreamLink& link : state_.links) {
-        if (link.link_id == root) link.failed_stripes |= 1U << index;
-      }
+    if (state_.has_lost_all_symbols()) {
+      restore_first_roots(now);
+    } else {
+      add_roots(now, queued_symbol_count);
     }
-    for (std::uint32_t stripe = 0; stripe < stripes_.size(); ++stripe) {
-      if ((count_roots(stripe) == 0 || is_stalled(now, stripe)) && add_root(now, stripe)) {
-        queued_symbol_count += state_.expected_position_counts.get_sum();
-      }
-    }
-    if (!state_.is_background && (!state_.precedence.has_successor || has_unrouted_peer(now)) &&
-        now > state_.get_waiting_end_time() + kLatencyMargin)
-      use_idle_uplink(now, queued_symbol_count);
 
     const std::uint32_t manifest_limit = find_manifest_limit();
     for (StreamLink& link : state_.links) {
@@ -65,8 +54,46 @@ class ProducerDistributor final : public Distributor {
     TimePoint stall_deadline;
     /// Empty once this root has been charged with a stall.
     std::optional<LinkId> latest_root;
+    std::optional<LinkId> first_root;
     std::map<LinkId, Duration> rank_offsets;
   };
+
+  void add_roots(TimePoint now, std::size_t queued_symbol_count) {
+    // All failures are recorded first, so that no stalled stripe moves to another one's root.
+    for (std::uint32_t index = 0; index < stripes_.size(); ++index) {
+      if (!is_stalled(now, index)) continue;
+      const std::optional<LinkId> root = std::exchange(stripes_[index].latest_root, std::nullopt);
+      for (StreamLink& link : state_.links) {
+        if (link.link_id == root) link.failed_stripes |= 1U << index;
+      }
+    }
+    for (std::uint32_t stripe = 0; stripe < stripes_.size(); ++stripe) {
+      if ((count_roots(stripe) == 0 || is_stalled(now, stripe)) && add_root(now, stripe)) {
+        queued_symbol_count += state_.expected_position_counts.get_sum();
+      }
+    }
+    if (!state_.is_background && (!state_.precedence.has_successor || has_unrouted_peer(now)) &&
+        now > state_.get_waiting_end_time() + kLatencyMargin)
+      use_idle_uplink(now, queued_symbol_count);
+  }
+
+  /// Further roots would divide the uplink among several copies once symbols arrive again.
+  void restore_first_roots(TimePoint now) {
+    for (StreamLink& link : state_.links) link.offered = link.failed_stripes = 0;
+    for (std::uint32_t index = 0; index < stripes_.size(); ++index) {
+      Stripe& stripe = stripes_[index];
+      const auto root = std::ranges::find(state_.links, stripe.first_root, &StreamLink::link_id);
+      if (root == state_.links.end()) {
+        stripe.first_root.reset();
+        continue;
+      }
+      root->offered |= 1U << index;
+      record_root(now, index, *root);
+    }
+    for (std::uint32_t index = 0; index < stripes_.size(); ++index) {
+      if (!stripes_[index].first_root) add_root(now, index);
+    }
+  }
 
   void plan_segment_flows(TimePoint now, std::size_t queued_symbol_count,
                           std::vector<Flow>& flows) {
@@ -162,6 +189,7 @@ class ProducerDistributor final : public Distributor {
   }
 
   void record_root(TimePoint now, std::uint32_t stripe, const StreamLink& root) {
+    if (!stripes_[stripe].first_root) stripes_[stripe].first_root = root.link_id;
     stripes_[stripe].latest_root = root.link_id;
     stripes_[stripe].stall_deadline = now + get_confirmation_timeout();
   }

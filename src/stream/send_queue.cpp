@@ -102,12 +102,17 @@ void SendQueue::update_symbol(SymbolAddress address) {
 
 void SendQueue::handle_retry(TimePoint now, StreamLink& link) {
   if (now < link.last_send_time + std::max(2 * link.rtt, kDataTimeout)) return;
-  link.batches.visit_allocated_values(
-      [](LinkBatch& batch) { batch = {.peer_descriptor = batch.peer_descriptor}; });
-  link.retry_rank_offset = now - state_.precedence.turn_time;
+  // The other roots stop their retries as soon as this one's stripes reach them.
+  const bool repeats_all_links = state_.has_lost_all_symbols();
+  for (StreamLink& other : state_.links) {
+    if (&other != &link && !repeats_all_links) continue;
+    other.batches.visit_allocated_values(
+        [](LinkBatch& batch) { batch = {.peer_descriptor = batch.peer_descriptor}; });
+    other.retry_rank_offset = now - state_.precedence.turn_time;
+  }
   // The next set_flows finds these entries changed.
   for (Entry& entry : entries_) {
-    if (entry.link != &link) continue;
+    if (entry.link != &link && !repeats_all_links) continue;
     entry.positions = {};
     set_next_position(entry, kNoPosition);
   }

@@ -33,7 +33,7 @@ class SendQueue {
   void update_symbol(SymbolAddress address);
   /// Makes every symbol and descriptor eligible for the link again, unless some were sent too
   /// recently for the peer to have timed out. Rationale: a near peer could otherwise have the first
-  /// symbols repeated continuously.
+  /// symbols repeated continuously. If StreamState::has_lost_all_symbols, that covers all links.
   void handle_retry(TimePoint now, StreamLink& link);
   void handle_new_descriptor();
   void handle_symbol_loss(StreamLink& link, SymbolAddress address);

@@ -81,6 +81,21 @@ bool StreamState::are_most_peers_complete() const {
   return !links.empty() && 2 * std::ranges::count_if(links, is_complete) >= std::ssize(links);
 }
 
+bool StreamState::has_lost_all_symbols() const {
+  if (!is_producer || segment) return false;
+  bool has_answer = false;
+  for (const StreamLink& link : links) {
+    const StreamStatus& status = link.peer_status;
+    if (status.sequence_number == 0) continue;
+    if (link.sent_symbol_count == 0 || status.retry_count == 0 || status.is_complete ||
+        status.get_object_counts().get_sum() > 0) {
+      return false;
+    }
+    has_answer = true;
+  }
+  return has_answer;
+}
+
 Subscription StreamState::get_requested_positions(const StreamLink& link,
                                                   std::uint32_t substream) const {
   const StreamStatus& status = link.peer_status;

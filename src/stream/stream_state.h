@@ -147,6 +147,10 @@ struct StreamState {
   bool is_excessive_subscriber(const StreamLink& link) const;
   /// Returns true if at least half of the peers need no more symbols.
   bool are_most_peers_complete() const;
+  /// Returns true at the producer of a whole block if every peer that has answered was sent
+  /// symbols, holds none and has requested a retry. The fault is then the producer's, not that of a
+  /// root.
+  bool has_lost_all_symbols() const;
   /// Returns the positions that the peer has requested, or presumably will.
   Subscription get_requested_positions(const StreamLink& link, std::uint32_t substream) const;
   bool uses_regeneration() const {

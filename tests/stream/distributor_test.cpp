@@ -9,7 +9,8 @@ namespace {
 
 /// The node holds 100 manifest symbols of each stripe.
 struct DistributorTest : PolicyFixture {
-  explicit DistributorTest(LinkId link_count = 4) : PolicyFixture(link_count) {
+  explicit DistributorTest(LinkId link_count = 4, bool is_stream_producer = false)
+      : PolicyFixture(link_count, is_stream_producer) {
     DemandTracker(state, 0.05).update_limits(now);
     for (std::uint32_t stripe = 0; stripe < kMaxStripeCount; ++stripe)
       store_symbols(stripe, 0, 100);
@@ -120,7 +121,7 @@ TEST_F(DistributorTest, APeerBehindAQueueIsTheRootOfFewerStripes) {
 
 /// Link i is the root of the stripes i and i + 8.
 struct ProducerDistributorTest : DistributorTest {
-  ProducerDistributorTest() : DistributorTest(8) {
+  ProducerDistributorTest() : DistributorTest(8, /*is_stream_producer=*/true) {
     distributor = create_producer_distributor(state);
     plan_flow(0, 0);
   }
@@ -131,6 +132,39 @@ struct ProducerDistributorTest : DistributorTest {
     });
   }
 };
+
+TEST_F(ProducerDistributorTest, FurtherRootsAreWithdrawnOnlyIfEveryPeerHasLostItsSymbols) {
+  now += 1s;
+  for (StreamLink& link : state.links) link.sent_symbol_count = link.peer_status.retry_count = 1;
+  const auto count_offers = [&] {
+    plan_flow(0, 0);
+    int offer_count = 0;
+    for (const StreamLink& link : state.links) offer_count += std::popcount(link.offered);
+    return offer_count;
+  };
+  // Seven peers that deny their symbols cannot keep the stripes from the eighth.
+  get_link(7).sent_symbol_count = 0;
+  EXPECT_EQ(count_offers(), 32);
+  get_link(7).sent_symbol_count = 1;
+  report_held_count(7, 1, 1);
+  EXPECT_EQ(count_offers(), 32);
+  report_held_count(7, 1, 0);
+  EXPECT_EQ(count_offers(), 16);
+  for (const StreamLink& link : state.links) EXPECT_EQ(link.failed_stripes, 0);
+}
+
+TEST_F(ProducerDistributorTest, ARetryRepeatsTheOtherLinksOnlyIfEveryPeerHasLostItsSymbols) {
+  now += 1s;
+  for (StreamLink& link : state.links) link.sent_symbol_count = link.peer_status.retry_count = 1;
+  get_link(1).batches[0].transferred_mask = 1;
+  report_held_count(7, 1, 1);
+  SendQueue(state).handle_retry(now, get_link(0));
+  EXPECT_EQ(get_link(1).batches[0].transferred_mask, 1);
+  report_held_count(7, 1, 0);
+  SendQueue(state).handle_retry(now, get_link(0));
+  EXPECT_EQ(get_link(1).batches[0].transferred_mask, 0);
+  EXPECT_EQ(plan_flow(1, 1).rank_offset, plan_flow(0, 0).rank_offset);
+}
 
 TEST_F(ProducerDistributorTest, AMinorityOfReportsDoesNotDivideTheUplink) {
   for (const LinkId link_id : {1, 2, 3}) report_held_count(link_id, 1, 50);
