@@ -1,4 +1,6 @@
-# A reorganisation beyond the finality depth stopped the bridge with a misleading error (partly open)
+# A reorganisation beyond the finality depth stopped the bridge with a misleading error
+
+**Closed by [the bridge that finalizes no block](compact-bridge.md).** The rest of this page describes the bridge of 0.5.0.
 
 - **Found by:** an independent test of the bridge on real `litecoind` processes.
 - **Symptom:** The bridge repeated a refused request, while it kept running and the relay stayed ready. After

@@ -1,4 +1,6 @@
-# Bridges finalized different copies of a backlog on a slow link (partly open)
+# Bridges finalized different copies of a backlog on a slow link
+
+**Closed by [the bridge that finalizes no block](compact-bridge.md).** The rest of this page describes the bridge of 0.5.0.
 
 **Found by** an independent test of the bridge.
 

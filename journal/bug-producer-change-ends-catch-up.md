@@ -1,4 +1,6 @@
-# A change of the producer set ended a catch-up (partly open)
+# A change of the producer set ended a catch-up
+
+**Closed by [the header tree](header-tree.md).** The rest of this page describes version 0.5.0.
 
 **Found by** an independent test of the core.
 

@@ -212,7 +212,8 @@ def test_head_at_a_delivered_checkpoint_is_replaced_with_it(node):
     assert node.get_status()["tip_id"] == correct_id
 
 
-def test_ancestor_below_a_checkpoint_gap_cannot_be_rejected(start_node):
+def start_node_with_a_checkpoint_gap(start_node):
+    """Returns the node, and the checkpoint's ancestor below the gap, which was never its tip."""
     producer = start_node()
     node = start_node(producer)
     node.wait_for_transactions(producer.publish_block([b"competitor"], CHAIN_ID))
@@ -220,7 +221,20 @@ def test_ancestor_below_a_checkpoint_gap_cannot_be_rejected(start_node):
     node.wait_for_transactions(ancestor_id)
     node.stop()
     restart_node(node, checkpoint=f"3:{producer.publish_chain(2, ancestor_id)[1]}")
+    return node, ancestor_id
+
+
+def test_ancestor_below_a_checkpoint_gap_cannot_be_rejected(start_node):
+    node, ancestor_id = start_node_with_a_checkpoint_gap(start_node)
     assert reject_block(node, ancestor_id).status == 409
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the former tip counts as the ancestor"
+)
+def test_ancestor_below_a_checkpoint_gap_can_be_finalized(start_node):
+    node, ancestor_id = start_node_with_a_checkpoint_gap(start_node)
+    assert set_head(node, ancestor_id, ancestor_id).status == 200
 
 
 def test_import_repairs_damage_that_the_node_has_not_detected(node):
