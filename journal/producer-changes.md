@@ -25,7 +25,19 @@ unauthenticated data, and leaves a parent sending to a node that may never get t
 
 A datagram trace of the same line in virtual time gave costs of 202, 235 and 250 ms in each of two blocks. The first hop announces itself as soon as it has the key, and its parent
 resumes as soon as that arrives, so 200 ms are the lateness plus one round trip. No further round trip appeared at the second hop. The target therefore needs round trips of at most
-50 ms, or a node that keeps and decodes the symbols of an unknown producer.
+50 ms, or a node that keeps the symbols of an unknown producer.
+
+### Postponing the refusal
+
+Both objections to the larger buffer have a bound: all links share it, and the refusal follows after 200 ms or once it is full. The same line in virtual time, with 256, 308 and 360 ms for a known key:
+
+| Lateness, ms | Refusal at once | No refusal, 2,048 datagrams | **Postponed refusal** |
+| --- | --- | --- | --- |
+| 100 | 452 to 458, 528 to 532, 622 | 256 to 260, 406 to 416, 458 to 476 | **256 to 258, 406 to 416, 460 to 476** |
+| 200 | 552, 636, 722 | 466, 644, 770 | 378, 508, 564 |
+| 500 | 856, 958, 1,022 | 996, 1,100, 1,840 | 714, 844, 894 |
+
+A later key gains too, because the kept symbols are not sent again. The cost is that a node which never gets the key withholds its stripes for 200 ms longer, like a silent one.
 
 ## The change
 

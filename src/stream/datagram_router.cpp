@@ -10,6 +10,11 @@ namespace {
 /// Per link: datagrams that await a late announcement or descriptor, and unsent refusals.
 constexpr std::size_t kMaxDeferredCount = 256;
 constexpr std::size_t kMaxRefusalCount = 64;
+/// Trades how late a producer's key may be without a further round trip against the time for which
+/// a node without that key withholds a stripe.
+constexpr Duration kRefusalDelay = 200ms;
+/// Over all links. 100 Mbit/s fill it in kRefusalDelay.
+constexpr std::size_t kMaxSharedDeferredCount = 2'048;
 
 }  // namespace
 
@@ -31,7 +36,9 @@ bool DatagramRouter::bind_handle(LinkId link_id, StreamHandle handle, BlockStrea
   std::vector<Binding>& bindings = peers_.at(link_id).bindings;
   if (std::ranges::count(bindings, &stream, &Binding::stream) > 0) return false;
   bindings.push_back({handle, &stream});
-  std::erase(refusals_, Refusal{link_id, handle});
+  std::erase_if(refusals_, [&](const Refusal& refusal) {
+    return refusal.link_id == link_id && refusal.handle == handle;
+  });
   return true;
 }
 
@@ -54,11 +61,25 @@ bool DatagramRouter::route_datagrams(TimePoint now, LinkId link_id, DatagramRun 
   if (result.is_new_descriptor) retry_deferred_datagrams(now, link_id);
   for (unsigned mask = result.premature_mask; mask != 0; mask &= mask - 1) {
     const auto& [tag, payload] = run[std::countr_zero(mask)];
-    std::list<DeferredDatagram>& deferred_datagrams = peers_.at(link_id).deferred_datagrams;
-    if (deferred_datagrams.size() == kMaxDeferredCount) deferred_datagrams.pop_front();
-    deferred_datagrams.push_back({now, tag, Bytes(payload.begin(), payload.end())});
+    make_room_for_datagram(link_id);
+    peers_.at(link_id).deferred_datagrams.push_back(
+        {now, tag, Bytes(payload.begin(), payload.end())});
   }
   return result.premature_mask == 0;
+}
+
+void DatagramRouter::make_room_for_datagram(LinkId link_id) {
+  std::list<DeferredDatagram>& datagrams = peers_.at(link_id).deferred_datagrams;
+  if (datagrams.size() < kMaxDeferredCount) return;
+  std::size_t total_count = 0;
+  peers_.visit_entries(
+      [&](LinkId, const Peer& peer) { total_count += peer.deferred_datagrams.size(); });
+  for (Refusal& refusal : refusals_) {
+    if (refusal.link_id != link_id || !refusal.due_time) continue;
+    if (total_count < kMaxSharedDeferredCount) return;
+    refusal.due_time.reset();
+  }
+  datagrams.pop_front();
 }
 
 void DatagramRouter::retry_deferred_datagrams(TimePoint now, LinkId link_id) {
@@ -83,14 +104,32 @@ bool DatagramRouter::expire_deferred_datagrams(TimePoint min_arrival_time) {
   return has_deferred_datagram;
 }
 
-void DatagramRouter::queue_refusal(LinkId link_id, StreamHandle handle) {
-  const std::size_t refusal_count = std::ranges::count(refusals_, link_id, &Refusal::link_id);
-  if (refusal_count < kMaxRefusalCount) refusals_.push_back({link_id, handle});
+void DatagramRouter::add_refusal(const Refusal& refusal) {
+  const std::size_t count = std::ranges::count(refusals_, refusal.link_id, &Refusal::link_id);
+  if (count < kMaxRefusalCount) refusals_.push_back(refusal);
+}
+
+void DatagramRouter::postpone_refusal(TimePoint now, LinkId link_id, StreamHandle handle) {
+  add_refusal({link_id, handle, now + kRefusalDelay});
+}
+
+void DatagramRouter::handle_timeout(TimePoint now) {
+  for (Refusal& refusal : refusals_) {
+    if (refusal.due_time <= now) refusal.due_time.reset();
+  }
+}
+
+TimePoint DatagramRouter::get_next_deadline() const {
+  TimePoint deadline = kNoDeadline;
+  for (const Refusal& refusal : refusals_)
+    deadline = std::min(deadline, refusal.due_time.value_or(kNoDeadline));
+  return deadline;
 }
 
 bool DatagramRouter::poll_refusal(const LinkSet& writable_links, OutgoingDatagram& datagram) {
-  const auto refusal = std::ranges::find_if(
-      refusals_, [&](const Refusal& candidate) { return writable_links[candidate.link_id]; });
+  const auto refusal = std::ranges::find_if(refusals_, [&](const Refusal& candidate) {
+    return !candidate.due_time && writable_links[candidate.link_id];
+  });
   if (refusal == refusals_.end()) return false;
   begin_datagram(datagram, refusal->link_id, {refusal->handle, 0, DatagramType::kRefusal});
   refusals_.erase(refusal);

@@ -6,7 +6,8 @@
 namespace blockrelay {
 
 /// Defers the datagrams that precede their announcement or descriptor, and queues the refusals of
-/// handles. Both are bounded per link.
+/// handles. Both are bounded per link, apart from one buffer that the links with a postponed
+/// refusal share.
 class DatagramRouter {
  public:
   /// counters must be those of the streams, and outlive this object.
@@ -34,7 +35,12 @@ class DatagramRouter {
   /// Returns true if any deferred datagram remains.
   bool expire_deferred_datagrams(TimePoint min_arrival_time);
 
-  void queue_refusal(LinkId link_id, StreamHandle handle);
+  void queue_refusal(LinkId link_id, StreamHandle handle) { add_refusal({link_id, handle}); }
+  /// Lets the peer continue to send for a short time, or until the buffer is full, in case the node
+  /// then binds the handle. Rationale: resuming a refused stream takes a round trip.
+  void postpone_refusal(TimePoint now, LinkId link_id, StreamHandle handle);
+  void handle_timeout(TimePoint now);
+  TimePoint get_next_deadline() const;
   bool poll_refusal(const LinkSet& writable_links, OutgoingDatagram& datagram);
 
  private:
@@ -54,8 +60,13 @@ class DatagramRouter {
   struct Refusal {
     LinkId link_id;
     StreamHandle handle;
-    bool operator==(const Refusal&) const = default;
+    /// Set while the refusal is postponed.
+    std::optional<TimePoint> due_time;
   };
+
+  void add_refusal(const Refusal& refusal);
+  /// Discards the link's oldest deferred datagram if there is no room for another.
+  void make_room_for_datagram(LinkId link_id);
 
   DatagramResult dispatch_datagrams(TimePoint now, LinkId link_id, DatagramRun run) const;
 

@@ -44,6 +44,7 @@ class StreamPropagation final : public Propagation {
   void set_producer_context(ProducerContext context) override {
     get_pool_transaction_count_ = context.get_pool_transaction_count;
     find_block_age_ = context.find_block_age;
+    is_producer_ = context.is_producer;
     preannouncements_.set_context(context);
     trees_.set_context(std::move(context));
   }
@@ -118,6 +119,11 @@ class StreamPropagation final : public Propagation {
     const DatagramTag tag = read_datagram_prefix(reader);
     if (router_.find_stream(request.link_id, tag.handle) != nullptr) return;
     const Announcement announcement = read_announcement(reader);
+    if (const Header& header = request.header.header;
+        result.admission == Admission::kRefused && is_producer_ &&
+        !is_producer_(header.producer_key, header.height)) {
+      return router_.postpone_refusal(now, request.link_id, tag.handle);
+    }
     if (result.admission == Admission::kAssembling &&
         !streams_.find_entry(request.header.block_id)) {
       AnnouncementIndex index = AnnouncementIndex::decode_index(tag.index);
@@ -294,6 +300,7 @@ class StreamPropagation final : public Propagation {
     for (StreamEntry& entry : streams_.get_entries()) entry.stream->handle_timeout(now);
     trees_.handle_timeout(now);
     preannouncements_.handle_timeout(now);
+    router_.handle_timeout(now);
     if (now >= publishes_.get_next_deadline()) start_due_publishes(now);
     if (now < cleanup_deadline_) return;
     record_finished_streams(now);
@@ -307,7 +314,8 @@ class StreamPropagation final : public Propagation {
 
   TimePoint get_next_deadline() const override {
     return std::min({cleanup_deadline_, trees_.get_next_deadline(), publishes_.get_next_deadline(),
-                     streams_.get_next_deadline(), preannouncements_.get_next_deadline()});
+                     streams_.get_next_deadline(), preannouncements_.get_next_deadline(),
+                     router_.get_next_deadline()});
   }
 
   const PropagationCounters& get_counters() const override { return counters_; }
@@ -527,6 +535,7 @@ class StreamPropagation final : public Propagation {
   StreamHandle next_handle_ = 0;
   DatagramRouter router_{counters_};
   decltype(ProducerContext::find_block_age) find_block_age_;
+  decltype(ProducerContext::is_producer) is_producer_;
   std::function<std::size_t()> get_pool_transaction_count_ = [] { return 0; };
   std::deque<double> need_fractions_;
   TimePoint cleanup_deadline_ = kNoDeadline;

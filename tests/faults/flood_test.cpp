@@ -66,6 +66,26 @@ TEST_F(Flood, HeadersOfAnUnknownProducer) {
   EXPECT_TRUE(target.bans.empty());
 }
 
+TEST_F(Flood, SymbolsOfAnUnknownProducerShareOneBuffer) {
+  Header header = block->header;
+  header.producer_key = make_test_key(2).get_public_key();
+  const SignedHeader signed_header = sign_header(header, make_test_key(2));
+  const std::int64_t initial_bytes = measure_allocated_bytes();
+  for (const FaultNode* sender : {&faulty_node, &correct_nodes[1], &correct_nodes[4]}) {
+    for (std::uint32_t index = 0; index < 5'000; ++index) {
+      if (index % 100 == 0) {
+        const ForgedStream stream(signed_header, Bytes(20'000), {}, index / 100);
+        target.receive_datagram(*sender, stream.make_announcement());
+      }
+      OutgoingDatagram datagram;
+      begin_datagram(datagram, 0, {index / 100, index, DatagramType::kSymbol});
+      datagram.head.resize(kMaxDatagramBytes);
+      target.receive_datagram(*sender, datagram.head);
+    }
+  }
+  EXPECT_LT(measure_allocated_bytes() - initial_bytes, 4 << 20);
+}
+
 TEST_F(Flood, InvalidSignaturesFromEverNewNodeIds) {
   run_flood(3'000, 2ms, /*max_bytes=*/1 << 20, [&](std::uint32_t index) {
     reconnect_faulty_node();

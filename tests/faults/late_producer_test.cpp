@@ -37,8 +37,36 @@ struct LateProducer : FaultTest {
 
 TEST_F(LateProducer, NodesJoinTheStreamOnceTheKeyArrives) {
   const Duration usual_duration = measure_delivery(std::nullopt);
-  EXPECT_LE(measure_delivery(100ms), usual_duration + 150ms);
+  EXPECT_LE(measure_delivery(100ms), usual_duration + 100ms);
   EXPECT_EQ(count_fetch_fallbacks(), 0U);
+}
+
+TEST_F(LateProducer, NodesJoinTheStreamThatTheyHaveRefused) {
+  const Duration usual_duration = measure_delivery(std::nullopt);
+  std::optional<TimePoint> refusal_time;
+  correct_nodes[2].datagram_filter = [&](const OutgoingDatagram& datagram) {
+    if (!refusal_time && DatagramType{datagram.head[0]} == DatagramType::kRefusal)
+      refusal_time = events.get_time();
+    return true;
+  };
+  const Duration duration = measure_delivery(400ms);
+  EXPECT_LE(duration, usual_duration + 450ms);
+  EXPECT_LE(refusal_time.value() - (events.get_time() - duration), 250ms);
+  EXPECT_EQ(count_fetch_fallbacks(), 0U);
+}
+
+TEST_F(LateProducer, ANodeKeepsALongStreamUntilTheKeyArrives) {
+  const PublicKey late_key = block->header.producer_key;
+  change_producers({.removed_keys = {late_key}});
+  fill_pools({});
+  faulty_node.exchanges_datagrams = faulty_node.exchanges_messages = false;
+  events.advance_time(2s);
+  const std::vector<Bytes> datagrams = ForgedStream(*block).make_all_datagrams();
+  ASSERT_GT(datagrams.size(), 1'000U);
+  for (const Bytes& datagram : datagrams) correct_nodes[0].receive_datagram(faulty_node, datagram);
+  events.advance_time(100ms);
+  change_producers({.added_producers = {{late_key}}});
+  EXPECT_TRUE(run_until_delivered(block));
 }
 
 TEST_F(LateProducer, BlockArrivesAfterItsAnnouncementHasExpired) {
