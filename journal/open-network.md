@@ -117,6 +117,23 @@ four suspects among eight peers blocked every introduced replacement; without th
 
 With 300 nodes and 45 subnets, three runs of the final code had 6 isolated samples, and 0.5.0 had 4.
 
+### A party that hides its identities
+
+It left fewer correct majorities than on 0.5.0. The wrong guess was that the reserve was to blame. Peer managers, seeds 101 to 103, the worst sample:
+
+| Variant | 110 nodes, 16 subnets | 300, 45 | 300, 16 |
+| --- | --- | --- | --- |
+| 0.5.0 | 76% | 79% | 92% |
+| Before | 71% | 62% | 84% |
+| (The party asks for no reserve slot) | 78% | 68% | |
+| (The party starts no walk) | 87% | 81% | |
+| (Public nodes make no offers) | 86% | 81% | 91% |
+| **They make none once they have 8 peers** | **84%** | **80%** | **92%** |
+
+One walk tries up to four nodes, and a link may start four walks per second, so the party found each free slot first. The earlier trial of this rule had used the party that advertises its
+addresses, whose links come mostly from the correct nodes' own dials. That party now leaves 53 and 43% instead of 40 and 38%, and one on TCP 95 to 99% instead of 82 to 87%.
+The join time of 1,000 peer managers, as p95 on two seeds, went from 9.5 and 12 s to 6.3 and 9.3 s with 70% unreachable, and from 4.3 and 4.1 s to 4.6 and 5.7 s with 90%.
+
 ## With 4% of the nodes on TCP
 
 1,000 whole simulated nodes, one seed each, before the changes of the next section. No node was isolated in the first two rows.

@@ -55,6 +55,12 @@ void Introducer::handle_introduction(TimePoint now, ManagedPeer& sender,
   // Its walks would take the free slots, and the offers, of the nodes that they reach.
   if (sender.audit.has_failed(now)) return;
   walks_.handle_walk(now, sender, message, [&](const AddressRecord& requester) {
+    // The requester can dial such a node. Walks find free slots far sooner than dials do, so a
+    // party would take them all.
+    if (tester_.get_reachability() == Reachability::kPublic &&
+        peers_.count_accepted_peers() >= config_.min_peer_count) {
+      return false;
+    }
     if (offer_budget_.get_debt(now) > kMaxOfferDebt || !slots_.admits_rank(now, requester) ||
         std::ranges::count(connector_.get_attempts(), requester, &ContactLog::Attempt::address) >
             0 ||

@@ -65,6 +65,17 @@ TEST_F(IntroductionTest, AFloodCausesFewPacketsAndNoDial) {
   EXPECT_TRUE(driver_.dials.empty());
 }
 
+TEST_F(IntroductionTest, APublicNodeMakesOffersOnlyWhileItLacksPeers) {
+  for (LinkId index = 3; index <= 7; ++index)
+    ASSERT_TRUE(connect_peer(index, get_host(index), /*is_outbound=*/index == 3));
+  ASSERT_EQ(manager_->get_reachability(), Reachability::kPublic);
+  receive_message(1, {kIntroduction, {make_public_record(20)}, /*count=*/3});
+  EXPECT_EQ(take_messages(kOffer).size(), 1);
+  ASSERT_TRUE(connect_peer(20, get_host(20)));
+  receive_message(1, {kIntroduction, {make_public_record(21)}, /*count=*/3});
+  EXPECT_TRUE(take_messages(kOffer).empty());
+}
+
 TEST_F(IntroductionTest, APublicPeerCannotIntroduceAPrivateAddress) {
   receive_message(1, {kIntroduction, {make_record(9, "10.0.0.1")}, /*count=*/3});
   advance_time(1s);
