@@ -23,8 +23,8 @@ constexpr Duration kMaxProbeDebt = 7 * kProbeCost;
 constexpr std::size_t kMaxPortObservationCount = 5;
 /// A redial within this time may reuse its flow, whose port is not that of the latest one.
 constexpr Duration kFlowLifetime = 2min;
-/// A NAT that has given two flows one port is not symmetric, even if collisions then change it
-/// often.
+/// A NAT that has reused a port for half of the recent flows is not symmetric, even if collisions
+/// then change it often.
 constexpr Duration kSharedPortMemory = 15min;
 
 }  // namespace
@@ -52,12 +52,13 @@ void ReachabilityTester::add_observation(TimePoint now, const AddressRecord& obs
   if (observations_.size() == kMaxPortObservationCount) observations_.erase(observations_.begin());
   observations_.emplace_back(group, local_address);
   walks_.set_external_port(local_address.port);
-  const auto is_unique = [&](const auto& entry) {
+  const auto is_shared = [&](const auto& entry) {
     const auto is_equal = [&](const auto& other) { return other.second == entry.second; };
-    return std::ranges::count_if(observations_, is_equal) == 1;
+    return std::ranges::count_if(observations_, is_equal) > 1;
   };
-  const bool are_all_unique = std::ranges::all_of(observations_, is_unique);
-  if (!are_all_unique) shared_port_time_ = now;
+  // Over many flows, a symmetric NAT draws one port twice by chance.
+  const std::size_t shared_count = std::ranges::count_if(observations_, is_shared);
+  if (2 * shared_count >= observations_.size()) shared_port_time_ = now;
   has_varying_port_ = observations_.size() > 1 && shared_port_time_ < now - kSharedPortMemory;
 }
 
