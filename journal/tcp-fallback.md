@@ -27,7 +27,19 @@ Simulated whole nodes, 32 MB, 70% behind NAT. The model is in docs/testnet-disco
 | The same, a fresh seed | 1,000; 4% | 1,193, 1,156, 1,175, 1,226, 1,146 |
 
 With 150 nodes, the figure is that of the slowest node, and the two rows differ in fidelity too, so they show no clear gain. In the one block examined, that
-node's five peers all had RTTs of 240 to 250 ms, and 2 MB need five rounds of slow start. Nearer peers for such nodes are the next step, and were not tried.
+node's five peers all had RTTs of 240 to 250 ms, and 2 MB need five rounds of slow start.
+
+### Nearer peers
+
+A trace of each TCP node's links showed that the time from the announcement until the block is verified follows the nearest peer: about 300 ms with two within 45 ms, 450 with one, and 800 to 1,000 with none
+within 100 ms. The trials for low-latency slots never helped, because the public nodes are full. Such a node now asks every refusing node for a reserve slot, times the reply, and uses the grant if that node is far nearer.
+
+| 1,000 nodes, 4% without UDP, one seed | t95 of that class, ms |
+| --- | --- |
+| Before | 1,168, 1,429, 663, 1,291, 1,256 |
+| **Nearer peers** | 1,116, 981, 762, 1,246, 989 |
+
+The limit is the rank: in a network that is a minute old, only 3 to 10% of the public nodes open their reserve to a given subnet. A higher limit for TCP would give each party two more links per node, and was not built.
 
 ## A party on TCP
 

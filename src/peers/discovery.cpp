@@ -444,17 +444,21 @@ void Discovery::close_excess_inbound_link(TimePoint now) {
     close_peer(now, *peer, "too many peers in one subnet");
 }
 
-/// The last random link stays. Rationale: the other peers may all belong to one party.
+/// The farthest peer goes first. The last random link stays. Rationale: the other peers may all
+/// belong to one party.
 void Discovery::close_borrowed_link(TimePoint now) {
   if (peers_.count_accepted_peers(now - kTrialDuration) < config_.min_peer_count) return;
-  for (auto& [link_id, peer] : peers_) {
+  std::vector<std::pair<Duration, LinkId>> borrowed_links;
+  for (const auto& [link_id, peer] : peers_) {
     const std::size_t other_random_count =
         peers_.count_peers(PeerRole::kRandom) - (peer.role == PeerRole::kRandom);
-    if (peer.is_slot_borrowed && peer.is_accepted() && other_random_count > 0) {
-      record_refusal(PeerRole::kRandom);
-      return close_peer(now, peer, "the peer's reserve slot is no longer needed");
-    }
+    if (peer.is_slot_borrowed && peer.is_accepted() && other_random_count > 0)
+      borrowed_links.emplace_back(transport_.get_link_statistics(link_id).min_rtt, link_id);
   }
+  if (borrowed_links.empty()) return;
+  record_refusal(PeerRole::kRandom);
+  close_peer(now, peers_.get_peer(std::ranges::max(borrowed_links).second),
+             "the peer's reserve slot is no longer needed");
 }
 
 void Discovery::close_surplus_link(TimePoint now) {

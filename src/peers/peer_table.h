@@ -48,8 +48,10 @@ struct ManagedPeer {
   bool is_trial = false;
   /// If set, the node dials the peer for this role once the link has closed.
   std::optional<PeerRole> redial_role;
-  /// These two concern a reserve slot at the peer.
+  /// These three concern a reserve slot at the peer. After the deadline, the peer is too far
+  /// away for a node that has enough others.
   bool is_slot_request_pending = false;
+  TimePoint slot_reply_deadline = kNoDeadline;
   bool is_slot_borrowed = false;
   /// The peer has asked for a reserve slot.
   bool has_requested_slot = false;

@@ -21,6 +21,8 @@ constexpr double kReserveNodeCountPerGroup = 4;
 /// A reachable node lacks peers only briefly, as at the start of a network.
 constexpr Duration kRequestDemandDuration = 30s;
 constexpr Duration kUnreachableDemandDuration = 1h;
+/// Trades the RTT of a node on TCP against the number of slots that it borrows.
+constexpr double kMaxNearerRttShare = 0.6;
 
 }  // namespace
 
@@ -30,9 +32,15 @@ bool ReserveSlots::request_slot(TimePoint now, ManagedPeer& peer) {
   for (const auto& [link_id, other] : peers_) {
     peer_count += link_id != peer.link_id && (other.is_slot_request_pending || other.is_accepted());
   }
-  if (peer_count >= kSufficientPeerCount || !peer.is_outbound || peer.was_introduced ||
+  if (!peer.is_outbound || peer.was_introduced ||
       !is_message_supported(PeerMessage::Type::kSlotRequest, peer.wire_version)) {
     return false;
+  }
+  if (peer_count >= kSufficientPeerCount) {
+    const std::optional<Duration> max_rtt = find_max_useful_rtt(peer);
+    if (!max_rtt) return false;
+    peer.slot_reply_deadline = now + *max_rtt;
+    peer_count = kSufficientPeerCount - 1;
   }
   peer.is_slot_request_pending = true;
   send_peer_message(
@@ -41,9 +49,22 @@ bool ReserveSlots::request_slot(TimePoint now, ManagedPeer& peer) {
   return true;
 }
 
+std::optional<Duration> ReserveSlots::find_max_useful_rtt(const ManagedPeer& candidate) const {
+  if (!config_.is_discovery_enabled || !peers_.depends_on_tcp()) return std::nullopt;
+  std::vector<Duration> rtts;
+  for (const auto& [link_id, peer] : peers_) {
+    if (link_id != candidate.link_id && peer.is_accepted())
+      rtts.push_back(transport_.get_link_statistics(link_id).min_rtt);
+  }
+  if (rtts.empty() || rtts.size() >= config_.min_peer_count) return std::nullopt;
+  return from_seconds(kMaxNearerRttShare * to_seconds(std::ranges::min(rtts)));
+}
+
 void ReserveSlots::handle_reply(TimePoint now, ManagedPeer& peer, bool is_granted) {
   if (!std::exchange(peer.is_slot_request_pending, false)) return;
-  if (is_granted) {
+  const bool has_few_peers =
+      peers_.count_accepted_peers() + received_grants_.size() < kSufficientPeerCount;
+  if (is_granted && (has_few_peers || now <= peer.slot_reply_deadline)) {
     peer.redial_role = PeerRole::kRandom;
     received_grants_.push_back({peer.address.node_id, now + kGrantTimeout});
   }

@@ -14,6 +14,10 @@ namespace blockrelay {
 /// - The link must also have a low rank (LinkRanker), so that a subnet is admitted at a few nodes
 ///   instead of at each. Only the number of requesting subnets raises that limit. Rationale: slots
 ///   are scarce only if those outnumber the reachable ones, and a party cannot invent subnets.
+/// - A node on TCP asks until it has min_peer_count peers, but beyond kSufficientPeerCount uses
+/// only
+///   the grant of a node that is far nearer than all of them. Rationale: each of its blocks takes
+///   about seven round trips of slow start, and the nodes that it can reach are mostly full.
 /// - An operator's max_inbound_peer_count leaves no reserve.
 class ReserveSlots {
  public:
@@ -51,6 +55,8 @@ class ReserveSlots {
   /// Also removes the expired grants.
   static bool take_grant(std::vector<Grant>& grants, TimePoint now, const NodeId& node_id);
 
+  /// Returns std::nullopt if the node has no use for a nearer peer.
+  std::optional<Duration> find_max_useful_rtt(const ManagedPeer& candidate) const;
   void record_demand(TimePoint now, std::uint64_t group, Duration duration);
   double compute_rank_limit() const;
 

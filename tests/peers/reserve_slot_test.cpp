@@ -75,6 +75,35 @@ TEST_F(ReserveSlotTest, ANodeWithoutDiscoveryRedialsAtOnceAfterAGrant) {
   EXPECT_EQ(advance_time(500ms), 1);
 }
 
+TEST_F(ReserveSlotTest, ANodeOnTcpBorrowsAFurtherSlotOnlyFromANearerNode) {
+  PeerManagerConfig config;
+  for (LinkId index = 1; index <= 7; ++index)
+    config.configured_peers.push_back(make_address(index));
+  start_manager(config);
+  is_tcp_ = true;
+  for (LinkId index = 1; index <= 4; ++index) {
+    ASSERT_TRUE(connect_peer(index, get_host(index), /*is_outbound=*/true));
+    driver_.statistics[index].min_rtt = 150ms;
+  }
+  for (const auto& [index, rtt] : {std::pair<LinkId, Duration>{5, 140ms}, {6, 30ms}}) {
+    ASSERT_TRUE(connect_peer(index, get_host(index), /*is_outbound=*/true));
+    receive_message(index, {PeerMessage::Type::kRefusal});
+    ASSERT_EQ(driver_.messages.back().second.type, PeerMessage::Type::kSlotRequest);
+    EXPECT_EQ(driver_.messages.back().second.count, 3);
+    advance_time(rtt);
+    receive_message(index, {.type = PeerMessage::Type::kSlotReply, .count = 1});
+    EXPECT_EQ(close_requested_links(), std::vector{index});
+    advance_time(1s);
+    const NodeId node_id = make_test_node_id(index);
+    EXPECT_EQ(std::ranges::count(driver_.dials, node_id, &PeerAddress::node_id) > 0, rtt == 30ms);
+  }
+  is_tcp_ = false;
+  ASSERT_TRUE(connect_peer(6, get_host(6), /*is_outbound=*/true));
+  ASSERT_TRUE(connect_peer(7, get_host(7), /*is_outbound=*/true));
+  receive_message(7, {PeerMessage::Type::kRefusal});
+  EXPECT_NE(driver_.messages.back().second.type, PeerMessage::Type::kSlotRequest);
+}
+
 TEST(ReserveSlots, EveryNodeGetsAPeerAlthoughNineOfTenCanOnlyDial) {
   DiscoveryMesh mesh({.first_ip_address = 0x20000001,
                       .ip_address_step = 1 << 16,
