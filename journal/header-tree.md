@@ -84,3 +84,5 @@ connection, also for those that nobody holds. A wiped region would need a second
   - Nodes that are each other's voters still counted up after the timeout, and answered 404. Never ignoring a peer would let one liar keep a restarted network at 503 for ever. The full disk differs
     from the liar in its evidence: valid headers above the tip whose blocks nobody supplies. While a node has those and no complete peer, it keeps following its lowest peer. If the region already holds every
     block that the full peer lists, it receives exactly what a liar sends, and counts up as in a partition.
+- **An old block's header stayed in memory** in one of the random seeds (8803010). A producer that streams a block again adds its header without a lookup, so it counted as an unsaved ancestor
+  for as long as a child was cached. Only an unsaved child now retains its parent.

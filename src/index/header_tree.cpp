@@ -123,7 +123,10 @@ void HeaderTree::release_nodes(TimePoint now, std::vector<Node*> nodes) {
       continue;
     }
     if (node->stage == NodeStage::kUnsaved) {
-      if (!children.empty() && node->connection != Connection::kUnconnected) {
+      // The parent of a saved header is in the store, even if its node was added without a lookup.
+      const auto is_unsaved = [](const Node* child) { return child->stage != NodeStage::kSaved; };
+      if (std::ranges::any_of(children, is_unsaved) &&
+          node->connection != Connection::kUnconnected) {
         // This bounds the memory of a chain of abandoned announcements.
         if (++ancestor_count > kMaxUnsavedCountPerPeer)
           node->save_time = std::min(node->save_time, now);

@@ -3,6 +3,7 @@
 
 #include "index/header_tree.h"
 #include "tests/engine/test_network.h"
+#include "tests/engine/tracker_harness.h"
 
 namespace blockrelay {
 namespace {
@@ -101,6 +102,20 @@ TEST_F(HeaderTreeTest, AbandonedAnnouncementsLeaveNoHeader) {
   advance_time(40s);
   EXPECT_EQ(get_header_count(), 0u);
   EXPECT_EQ(node.engine->count_resources(), EngineResources());
+}
+
+// A producer adds an old block's header in this way when it streams that block again.
+TEST(HeaderTreeMemory, SavedChildRetainsNoParentThatWasAddedWithoutALookup) {
+  TrackerHarness harness;
+  const BlockPtr parent = harness.make_block(0), child = harness.make_block(0, parent);
+  harness.tree.handle_commit(std::array<SignedHeader, 1>{*child});
+  MemoryStore store;
+  StoreClient client(store, harness.get_job_runner());
+  harness.tree.update_headers({}, {}, client, [&](const BlockReference& block) {
+    return block.block_id == child->block_id;
+  });
+  EXPECT_EQ(harness.tree.find_node(parent->block_id), nullptr);
+  EXPECT_NE(harness.tree.find_node(child->block_id), nullptr);
 }
 
 TEST_F(HeaderTreeTest, HeadersWithoutBlocksStayPendingAndLeaveTheNodeReady) {

@@ -29,6 +29,8 @@ class TrackerHarness : private JobRunner {
 
   TrackerHarness() { limiter.finish_catch_up(); }
 
+  JobRunner& get_job_runner() { return *this; }
+
   BlockPtr make_block(std::uint8_t producer, const BlockPtr& parent = nullptr) {
     const Header header{.height = parent ? parent->header.height + 1 : 1,
                         .parent_id = parent ? parent->block_id : BlockId(),
