@@ -1,6 +1,5 @@
 #include "daemon/address_file.h"
 
-#include <fcntl.h>
 #include <sys/stat.h>
 
 #include <filesystem>
@@ -13,6 +12,7 @@
 #include "base/whole_file.h"
 #include "daemon/data_directory.h"
 #include "runtime/relay.h"
+#include "storage/file_system.h"
 
 namespace blockrelay {
 
@@ -27,7 +27,7 @@ AddressFile::AddressFile(Relay& relay, const SocketAddress& api_address,
   withdraw_file();
   try {
     write_file(addresses.dump(2, ' ', false, nlohmann::json::error_handler_t::replace) + "\n");
-  } catch (const std::system_error& error) {
+  } catch (const std::runtime_error& error) {
     relay.get_logger().write_log(
         LogSeverity::kWarning, "cannot write addresses.json; commands need --api-url",
         {{"reason", error.what()}, {"api_listen", format_socket_address(api_address)}});
@@ -38,14 +38,20 @@ void AddressFile::withdraw_file() const {
   if (rename(path_.c_str(), spare_path_.c_str()) < 0) unlink(path_.c_str());
 }
 
-void AddressFile::write_file(std::string_view text) const {
-  const UniqueDescriptor file(
-      check_errno(open(spare_path_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600), "open"));
-  for (std::string_view rest = text; !rest.empty();) {
-    rest.remove_prefix(check_errno(write(file.get(), rest.data(), rest.size()), "write"));
+void AddressFile::write_file(std::string text) const {
+  FileSystem& file_system = get_posix_file_system();
+  const auto file = file_system.open_file(spare_path_, OpenMode::kReadWrite);
+  check_errno(chmod(spare_path_.c_str(), 0600), "chmod");
+  if (file->is_copy_on_write()) {
+    // A full btrfs can overwrite only an extent without copy-on-write, and stores less than a
+    // page in its metadata instead.
+    file->set_size(0);
+    file->disable_copy_on_write();
+    file->allocate_space(PageBuffer::kPageBytes);
   }
-  check_errno(ftruncate(file.get(), std::ssize(text)), "ftruncate");
-  check_errno(rename(spare_path_.c_str(), path_.c_str()), "rename");
+  text.resize(std::max<std::size_t>(text.size(), file->get_size()), ' ');
+  file->write_bytes(0, to_byte_span(text));
+  file_system.rename_file(spare_path_, path_);
 }
 
 std::string get_directory_id(const std::string& data_directory) {

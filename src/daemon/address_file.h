@@ -19,7 +19,7 @@ class AddressFile {
 
  private:
   void withdraw_file() const;
-  void write_file(std::string_view text) const;
+  void write_file(std::string text) const;
 
   std::string path_;
   std::string spare_path_;

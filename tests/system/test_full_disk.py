@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import json
 import os
 import shutil
 import signal
@@ -176,6 +177,8 @@ def test_restarts_on_btrfs_after_another_program_took_the_reserve(public_directo
             node.restart_on_same_addresses(stop_signal, lambda: fill_disk(mount_path))
             assert node.wait_for_transactions(block_id) == encode_list(TRANSACTIONS)
             node.send_request("PUT", "/v1/head", {"head_id": block_id}).get_json()
+            addresses = json.loads((node.directory / "addresses.json").read_text())
+            assert addresses["pid"] == node.process.pid
         node.send_request("POST", "/v1/prune", {"below_height": 3}).get_json()
 
 
