@@ -1,6 +1,6 @@
 add_blockrelay_library(fuzz_targets
   blockrelay_fault_harness blockrelay_transport_support blockrelay_testnet_disk
-  blockrelay_daemon blockrelay_baselines blockrelay_scenario)
+  blockrelay_bridge blockrelay_daemon blockrelay_baselines blockrelay_scenario)
 # The rest of the runner has no parser, and is slow to compile with instrumentation.
 target_sources(blockrelay_fuzz_targets
   PRIVATE ${PROJECT_SOURCE_DIR}/testnet/runner/api_responses.cpp)

@@ -4,6 +4,7 @@
 #include <fstream>
 
 #include "api/api_router.h"
+#include "block/body_builder.h"
 #include "daemon/config.h"
 #include "daemon/data_directory.h"
 #include "daemon/metrics.h"
@@ -36,18 +37,19 @@ NodeConfig initialize_api_node(const std::string& data_directory) {
   return config;
 }
 
-/// A producer without peers that holds one block, whose transaction is in its pool.
+/// A producer without peers that holds one block, whose transaction has handle 1.
 struct ApiNode {
   ApiNode() {
     node.publish_block(get_held_api_block());
-    node.get_pool().add_transactions(get_held_api_block()->body.get_list());
+    node.get_pool().add_transactions(std::array{get_held_api_block()->body.get_transaction(0)},
+                                     std::array{PoolHandle{1}});
   }
 
-  /// Returns all that a request can change.
-  auto get_state() {
+  /// Returns all that a request can change. A draft counts only once its first part is sent.
+  auto get_state(bool counts_drafts = true) {
     const EngineStatus status = node.get_status();
     return std::tuple(status.held_block_count, status.prune_height, status.head, status.finalized,
-                      status.draft_count, node.get_producers(),
+                      counts_drafts ? status.draft_count : 0, node.get_producers(),
                       node.get_pool().get_transaction_count());
   }
 
@@ -128,7 +130,13 @@ std::vector<Bytes> make_api_seeds() {
        format_api_request("POST /v1/prune", R"({"below_height": 2})"),
        format_api_request("PATCH /v1/producers",
                           fmt::format(R"({{"add":[{{"key":"{0}"}}],"remove":["{0}"]}})", kSeedHex)),
-       format_api_request("GET /v1/hints"), format_api_request("PUT /v1/producers", kProducersSeed),
+       format_api_request("GET /v1/blocks/" + parent_id +
+                          "/transactions?format=handles&first_index=0&count=1"),
+       format_api_request("GET /v1/blocks?extra=0a"),
+       format_api_request("GET /v1/pending-blocks?height=2"),
+       format_api_request("GET /v1/producers?after=" + kSeedHex + std::string(32, '0')),
+       format_api_request("GET /v1/hints"),
+       format_api_request("PUT /v1/producers", kProducersSeed),
        format_api_request("HEAD /livez")});
 }
 
@@ -137,10 +145,62 @@ void check_api_json_input(ByteSpan input) {
   check_api_input(to_byte_span(format_api_request("PUT /v1/producers", to_text(input))));
 }
 
+/// {0} is the pool_epoch, {1} the held block's ID, and {2} the ID of a draft.
+constexpr std::array<std::string_view, 8> kBodyRequests{
+    "POST /v1/transactions?format=handles&pool_epoch={0}",
+    "POST /v1/transactions/remove?format=handles&pool_epoch={0}",
+    "POST /v1/blocks?parent={1}&format=handles&pool_epoch={0}",
+    "POST /v1/drafts/{2}/transactions?first_index=1&format=handles&pool_epoch={0}",
+    "POST /v1/blocks?parent={1}&draft={2}&prefix_count=1&format=handles&pool_epoch={0}",
+    "PATCH /v1/producers",
+    "PUT /v1/head",
+    "POST /v1/prune"};
+
+/// The first byte selects one of kBodyRequests, and the rest is its body.
+void check_api_body_input(ByteSpan input) {
+  WireReader reader(input);
+  const std::size_t index = reader.read_integer<std::uint8_t>("request") % kBodyRequests.size();
+  thread_local std::optional<ApiNode> api_node;
+  if (!api_node) api_node.emplace();
+  const Block& block = *get_held_api_block();
+  Relay& node = api_node->node;
+  const DraftId draft_id = node.create_draft(2);
+  node.append_to_draft(draft_id, 0, build_block_body(block.body.get_list()));
+  const auto initial_state = api_node->get_state(/*counts_drafts=*/false);
+  const std::string target = fmt::format(fmt::runtime(kBodyRequests[index]), node.get_pool_epoch(),
+                                         to_hex(block.block_id), to_hex(draft_id));
+  const std::optional<std::string> refusal = serve_api_input(
+      api_node->router, to_byte_span(format_api_request(target, to_text(reader.get_remainder()))));
+  if (!refusal) return api_node.reset();
+  check_property(api_node->get_state(/*counts_drafts=*/false) == initial_state,
+                 "a refused request changes nothing");
+  check_property(node.get_draft(draft_id).get_transaction_count() == 1,
+                 "a refused request appends nothing");
+  node.delete_draft(draft_id);
+  throw InputError(*refusal);
+}
+
+std::vector<Bytes> make_api_body_seeds() {
+  const std::string block_id = to_hex(get_held_api_block()->block_id);
+  const Bytes handle{1, 0, 0, 0, 0, 0, 0, 0}, entry{2, 0, 0, 0, 0, 0, 0, 0, 1, 0, 0, 0, 'b'};
+  Bytes handle_list{2, 0, 0, 0};
+  for (const Bytes& part : {handle, Bytes(sizeof(PoolHandle)), Bytes{1, 0, 0, 0, 'b'}})
+    WireWriter(handle_list).write_bytes(part);
+  std::vector<Bytes> seeds = make_text_seeds(
+      {fmt::format(R"({{"add":[{{"key":"{0}","last_height":3}}],"remove":["{0}"]}})", kSeedHex),
+       fmt::format(R"({{"head_id":"{0}","finalized_id":"{0}"}})", block_id),
+       R"({"below_height":2})"});
+  seeds.insert(seeds.begin(), {entry, handle, handle_list, handle_list, handle_list});
+  for (std::size_t index = 0; index < seeds.size(); ++index)
+    seeds[index].insert(seeds[index].begin(), index);
+  return seeds;
+}
+
 }  // namespace
 
 std::vector<FuzzTarget> get_api_targets() {
   return {{"api_request", check_api_input, make_api_seeds, /*test_input_count=*/300},
+          {"api_body", check_api_body_input, make_api_body_seeds, /*test_input_count=*/24},
           {"api_json", check_api_json_input, [] { return make_text_seeds({kProducersSeed}); },
            /*test_input_count=*/100}};
 }

@@ -72,16 +72,6 @@ void check_manifest_input(ByteSpan input) {
                  "the lengths sum to transaction_bytes");
 }
 
-std::vector<Bytes> make_manifest_seeds() {
-  return {serialize_manifest(*get_seed_block(),
-                             ShortIdFormat{get_seed_block()->block_id, 16, /*is_checked=*/true}),
-          serialize_manifest(
-              *get_seed_block(),
-              ShortIdFormat{get_seed_block()->block_id, 16, true, {}, /*sorted_bit_count=*/1}),
-          serialize_manifest(*get_seed_block(), kMinShortIdBits + 1),
-          serialize_manifest(*get_seed_block(), kMaxShortIdBits)};
-}
-
 }  // namespace
 
 std::vector<FuzzTarget> get_block_targets() {

@@ -16,10 +16,10 @@ bool FuzzTarget::run_input(ByteSpan input) const {
 std::vector<FuzzTarget> get_fuzz_targets() {
   std::vector<FuzzTarget> targets;
   for (const auto get_targets :
-       {get_api_targets, get_baseline_targets, get_block_targets, get_dtls_targets,
-        get_engine_targets, get_file_targets, get_http_targets, get_message_targets,
-        get_packet_targets, get_pool_log_targets, get_response_targets, get_storage_targets,
-        get_text_targets}) {
+       {get_api_targets, get_baseline_targets, get_block_targets, get_bridge_targets,
+        get_draft_targets, get_dtls_targets, get_engine_targets, get_file_targets, get_http_targets,
+        get_message_targets, get_packet_targets, get_pool_log_targets, get_response_targets,
+        get_storage_targets, get_text_targets}) {
     for (const FuzzTarget& target : get_targets()) targets.push_back(target);
   }
   return targets;

@@ -24,6 +24,8 @@ std::vector<FuzzTarget> get_fuzz_targets();
 std::vector<FuzzTarget> get_api_targets();
 std::vector<FuzzTarget> get_baseline_targets();
 std::vector<FuzzTarget> get_block_targets();
+std::vector<FuzzTarget> get_bridge_targets();
+std::vector<FuzzTarget> get_draft_targets();
 std::vector<FuzzTarget> get_dtls_targets();
 std::vector<FuzzTarget> get_engine_targets();
 std::vector<FuzzTarget> get_file_targets();

@@ -3,6 +3,7 @@
 #include "fuzz/fuzz_target.h"
 #include "fuzz/seeds.h"
 #include "peers/peer_message.h"
+#include "propagation/block_age.h"
 #include "stream/tree_message.h"
 #include "sync/sync_messages.h"
 #include "tests/faults/harness/forged_stream.h"
@@ -30,6 +31,11 @@ Bytes reserialize_datagram(ByteSpan input) {
     const Announcement announcement = read_announcement(reader);
     check_stream_geometry(announcement);
     write_announcement(writer, announcement);
+    if (!reader.is_empty()) {
+      BlockAge age = read_block_age(reader, TimePoint());
+      --age.hop_count;
+      write_block_age(writer, TimePoint(), age);
+    }
   } else if (tag.type == DatagramType::kStatus) {
     write_status(writer, read_status(reader, geometry));
   }

@@ -1,6 +1,9 @@
-// DTLS record headers and transport packets.
+// DTLS record headers, their framing on TCP, transport packets and PCP responses.
 #include "fuzz/fuzz_target.h"
+#include "fuzz/socket_pair.h"
 #include "net/dtls_record.h"
+#include "net/pcp_message.h"
+#include "net/record_stream.h"
 #include "tests/support/packets.h"
 #include "tests/transport_support/test_endpoint.h"
 #include "transport/packet_format.h"
@@ -30,6 +33,53 @@ std::vector<Bytes> make_dtls_seeds() {
   return {client_hello, application_data};
 }
 
+/// The first byte selects the size of the parts in which the stream arrives.
+void check_tcp_stream_input(ByteSpan input) {
+  WireReader reader(input);
+  const std::size_t part_bytes = 1 + 16 * reader.read_integer<std::uint8_t>("part_bytes");
+  const ByteSpan stream_bytes = reader.get_remainder();
+  int descriptors[2];
+  check_errno(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, descriptors), "socketpair");
+  RecordStream stream{UniqueDescriptor(descriptors[0])};
+  const UniqueDescriptor sender(descriptors[1]);
+  Bytes output;
+  const auto handle_datagrams = [&](std::span<const MutableByteSpan> datagrams) {
+    for (const ByteSpan datagram : datagrams) {
+      WireWriter(output).write_integer(static_cast<std::uint16_t>(datagram.size()));
+      WireWriter(output).write_bytes(datagram);
+    }
+  };
+  while (!reader.is_empty()) {
+    const ByteSpan part =
+        reader.read_bytes("part", std::min(part_bytes, reader.get_remainder().size()));
+    check_errno(send(sender.get(), part.data(), part.size(), 0), "send");
+    if (!stream.receive_datagrams(handle_datagrams)) throw InputError("a length is invalid");
+  }
+  check_equal_bytes(output, stream_bytes.first(output.size()), "the datagrams are the sent ones");
+  WireReader rest(stream_bytes.subspan(output.size()));
+  if (rest.is_empty()) return;
+  rest.read_bytes("datagram", rest.read_integer<std::uint16_t>("length"));
+  check_property(false, "every complete datagram is passed on");
+}
+
+std::vector<Bytes> make_tcp_stream_seeds() {
+  return {{0, 1, 0, 7, 3, 0, 1, 2, 3}, {9, 2, 0, 1, 2, 1, 0, 3}};
+}
+
+void check_pcp_input(ByteSpan input) {
+  const PcpMessage request{.nonce = {1}, .protocol = 17, .internal_port = 7};
+  const std::optional<PcpMessage> response = parse_pcp_response(request, input);
+  if (!response) throw InputError("the datagram does not answer the request");
+  check_property(response->nonce == request.nonce && input.size() >= sizeof(PcpMessage),
+                 "a response is complete and has the request's nonce");
+}
+
+std::vector<Bytes> make_pcp_seeds() {
+  const PcpMessage response{
+      .opcode = kPcpMapOpcode | kPcpResponseBit, .nonce = {1}, .protocol = 17, .internal_port = 7};
+  return {copy_bytes(std::bit_cast<std::array<std::uint8_t, sizeof response>>(response))};
+}
+
 Bytes reserialize_packet(ByteSpan input) {
   Bytes packet;
   WireReader reader(input);
@@ -37,6 +87,7 @@ Bytes reserialize_packet(ByteSpan input) {
   const PacketHeader header = read_packet_header(reader);
   write_packet_header(writer, header);
   if (header.has_ack) write_acknowledgement(writer, read_acknowledgement(reader));
+  if (header.has_grant) write_grant(writer, read_grant(reader));
   while (!reader.is_empty()) {
     const FrameHeader frame = read_frame_header(reader);
     const std::size_t frame_end = packet.size() + get_frame_bytes(frame);
@@ -53,9 +104,10 @@ std::vector<Bytes> make_packet_seeds() {
   std::vector<Bytes> packets(kPacketCount);
   for (std::uint8_t number = 0; number < kPacketCount; ++number) {
     WireWriter writer(packets[number]);
-    write_packet_header(writer, {number, AckPolicy{number}, true});
+    write_packet_header(writer, {number, AckPolicy{number}, true, /*has_grant=*/number % 2 == 0});
     write_acknowledgement(
         writer, {(number + 1) * 20ms, {PacketRange{0, number + 1U}}, {PacketArrival{number, 1ms}}});
+    if (number % 2 == 0) write_grant(writer, 1e6);
     write_frame_header(
         writer, {FrameType{number}, sizeof(std::uint64_t), 0, is_fragment_type(FrameType{number})});
     writer.write_integer<std::uint64_t>(0);
@@ -94,6 +146,8 @@ std::vector<Bytes> make_transport_seeds() {
 
 std::vector<FuzzTarget> get_packet_targets() {
   return {{"dtls_record", check_dtls_input, make_dtls_seeds},
+          {"tcp_stream", check_tcp_stream_input, make_tcp_stream_seeds},
+          {"pcp_response", check_pcp_input, make_pcp_seeds},
           {"transport_packet", check_round_trip<reserialize_packet>, make_packet_seeds},
           {"transport_sequence", check_transport_input, make_transport_seeds}};
 }

@@ -119,10 +119,21 @@ std::vector<Bytes> make_commit_log_seeds() {
                        disk);
   const BlockEvent event{BlockState::kHeld, header.block_id, header.header.parent_id, 1};
   store.append_events({&event, 1}, {&header, 1});
+  const auto file = disk.open_file(CommitLog(disk, "/data/blocks", 0).get_path(), OpenMode::kRead);
+  const Bytes first_seed = serialize_operations(read_frame_payloads(*file, kCommitLogMagic));
   store.reject_block(header.block_id);
   store.prune_blocks(2);
-  const auto file = disk.open_file(CommitLog(disk, "/data/blocks", 0).get_path(), OpenMode::kRead);
-  return {serialize_operations(read_frame_payloads(*file, kCommitLogMagic))};
+  return {first_seed, serialize_operations(read_frame_payloads(*file, kCommitLogMagic))};
+}
+
+void check_stored_header(FileSystem& disk) {
+  const SignedHeader& seed = *get_seed_block();
+  DiskBlockStore store({"/data", seed.header.chain_id, /*event_epoch=*/1}, disk);
+  const std::optional<SignedHeader> header = store.find_header(seed.block_id);
+  check_property(!header || header->header == seed.header, "a stored header has the requested ID");
+  store.find_headers_at_height(1);
+  store.find_pending_blocks(seed.header.producer_key, {}, /*max_count=*/8);
+  store.read_header_log({}, store.get_totals().header_log_end, /*max_entry_count=*/8, 0);
 }
 
 /// The input has the payloads, so that their checksums are valid.
@@ -137,6 +148,7 @@ void check_commit_log_input(ByteSpan input) {
     const IndexTotals totals = read_totals();
     IndexFiles::remove_files(disk, "/data/index.sqlite");
     check_property(read_totals() == totals, "a second rebuild gives the same totals");
+    check_stored_header(disk);
   } catch (const StorageError& error) {
     throw InputError(error.what());
   }

@@ -1,5 +1,8 @@
 #include "fuzz/seeds.h"
 
+#include "block/body_builder.h"
+#include "compact/manifest.h"
+#include "draft/delta.h"
 #include "fetch/reply_payload.h"
 #include "fuzz/fuzz_target.h"
 #include "peers/peer_message.h"
@@ -27,6 +30,10 @@ std::vector<Bytes> make_stream_seeds() {
                           .subscribed = 2,
                           .held_counts = {4},
                           .subscriptions = {Subscription{}, Subscription{0, 8, 2}}})};
+  datagrams.push_back(
+      stream.make_status({.sequence_number = 2,
+                          .offered = 1,
+                          .offered_paths = std::array<std::uint8_t, kMaxStripeCount>{3}}));
   for (const StreamObject object : kStreamObjects) {
     const std::uint32_t round = geometry.get_first_round(object);
     const std::uint32_t end_number =
@@ -42,13 +49,27 @@ std::vector<Bytes> make_stream_seeds() {
   return datagrams;
 }
 
+std::vector<Bytes> make_manifest_seeds() {
+  return {serialize_manifest(*get_seed_block(),
+                             ShortIdFormat{get_seed_block()->block_id, 16, /*is_checked=*/true}),
+          serialize_manifest(
+              *get_seed_block(),
+              ShortIdFormat{get_seed_block()->block_id, 16, true, {}, /*sorted_bit_count=*/1}),
+          serialize_manifest(*get_seed_block(), kMinShortIdBits + 1),
+          serialize_manifest(*get_seed_block(), kMaxShortIdBits)};
+}
+
 std::vector<Bytes> make_sync_seeds() {
   const SignedHeader& header = *get_seed_block();
+  const BlockPtr sibling = make_test_block({}, {.key_index = kFaultyKeyIndex});
   std::vector<Bytes> seeds;
   for (const SyncMessage& message : std::initializer_list<SyncMessage>{
+           SubscribeLogMessage{1},
            LogEntriesMessage{1, {1, 1}, true, {get_block_reference(header)}},
-           HeadersMessage{{header}}, SubscribeLogMessage{1}, LogCreditMessage{0},
-           GetHeadersMessage{{header.block_id}}}) {
+           HeaderLogEntriesMessage{{1, {1, 1}, true, {get_block_reference(*sibling)}}},
+           HeadersMessage{{header}}, LogCreditMessage{0}, GetHeadersMessage{{header.block_id}},
+           TreeHeadersMessage{{*sibling}}, SubscribeHeaderLogMessage{{1}, 1},
+           HeaderLogCreditMessage{{0}}, GetTreeHeadersMessage{{header.block_id}, 2}}) {
     seeds.push_back(copy_bytes(serialize_sync_message(message).bytes));
   }
   return seeds;
@@ -68,7 +89,8 @@ std::vector<Bytes> make_fetch_seeds() {
            FetchRequest{2, block_id, RequestKind::kTransactions, 0, ~ChunkMask()},
            FetchRequest{3, block_id, RequestKind::kTransactions, 1, ChunkMask(5)},
            FetchRequest{4, block_id, RequestKind::kPoolTransactions, 1, ChunkMask(5)},
-           ChunkAnnouncement{block_id, {}, true}, FetchCancellation{3}, FetchRefusal{2}}) {
+           ChunkAnnouncement{block_id, {}, true}, FetchCancellation{3}, FetchRefusal{2},
+           ChunkAnnouncement{block_id}, SignedHeader(*get_seed_block())}) {
     seeds.push_back(copy_bytes(serialize_fetch_message(message).bytes));
   }
   return seeds;
@@ -78,7 +100,34 @@ std::vector<Bytes> make_peer_seeds() {
   const AddressRecord record{{9}, make_ipv4_address(0x7f000002), 1};
   return {serialize_peer_message({}),
           serialize_peer_message({PeerMessage::Type::kAddresses, {record}}),
+          serialize_peer_message({PeerMessage::Type::kIntroduction, {record, record}, 1}),
+          serialize_peer_message({PeerMessage::Type::kOffer, {record, record}}),
+          serialize_peer_message({PeerMessage::Type::kProbe, {record}, 1}),
+          serialize_peer_message({PeerMessage::Type::kProbeReply, {record}}),
+          serialize_peer_message({PeerMessage::Type::kUnreachable}),
+          serialize_peer_message({PeerMessage::Type::kSlotRequest, {}, 1}),
+          serialize_peer_message({PeerMessage::Type::kSlotReply, {}, 1}),
           serialize_peer_message({PeerMessage::Type::kRefusal, {record, record}})};
+}
+
+std::vector<BlockPtr> make_draft_object_seeds() {
+  const Block& block = *get_seed_block();
+  const SigningKey key = make_test_key(kFaultyKeyIndex);
+  const DraftOrigin part_origin{
+      1, authorize_draft(key, block.header.chain_id, 1, key.get_public_key()),
+      key.get_public_key()};
+  const DraftOrigin origin{1, make_header_authorization(block).value(), key.get_public_key(), {1}};
+  BlockBody body = build_block_body(block.body.get_list());
+  std::vector<BlockPtr> objects{
+      make_draft_object(build_block_body(body.get_list()), {part_origin}, key)};
+  for (ListSegment& segment : cut_test_segments(body, kChunkTransactionCount)) {
+    objects.push_back(make_draft_object(
+        build_block_body(segment.body.get_list()),
+        {.origin = origin, .first_index = segment.first_index, .segment = segment.position}, key));
+  }
+  objects.push_back(make_draft_object(encode_seal(block, origin.compute_draft_id()),
+                                      {.origin = origin, .block_id = block.block_id}, key));
+  return objects;
 }
 
 Bytes make_chunk_payload(std::size_t chunk_index) {

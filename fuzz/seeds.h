@@ -18,6 +18,11 @@ std::vector<Bytes> make_sync_seeds();
 std::vector<Bytes> make_fetch_seeds();
 std::vector<Bytes> make_peer_seeds();
 
+/// Checked, sorted and plain manifests of the seed block.
+std::vector<Bytes> make_manifest_seeds();
+/// Returns the seed block as a part, as two segments and their seal, all with valid signatures.
+std::vector<BlockPtr> make_draft_object_seeds();
+
 /// Returns the reply to a request for a whole chunk of the seed block.
 Bytes make_chunk_payload(std::size_t chunk_index);
 

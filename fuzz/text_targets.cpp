@@ -17,6 +17,17 @@ std::vector<Bytes> make_peer_address_seeds() {
                           kSeedHex + "@[::ffff:127.0.0.1]:80", kSeedHex + "@Node-1.example:7000"});
 }
 
+Bytes reserialize_seed_address(ByteSpan input) {
+  const PeerAddress address = parse_seed_address("seed", to_text(input));
+  return copy_bytes(to_byte_span(address.node_id == kAnyNodeId
+                                     ? format_host_port(address.host, address.port)
+                                     : format_peer_address(address)));
+}
+
+std::vector<Bytes> make_seed_address_seeds() {
+  return make_text_seeds({"Seed.example:7000", "[::1]:1", kSeedHex + "@127.0.0.1:1"});
+}
+
 Bytes reserialize_query(ByteSpan input) {
   constexpr std::array<std::string_view, 2> kNames{"height", "extra"};
   std::string query;
@@ -61,6 +72,7 @@ std::vector<Bytes> make_override_seeds() {
 
 std::vector<FuzzTarget> get_text_targets() {
   return {{"peer_address", check_round_trip<reserialize_peer_address>, make_peer_address_seeds},
+          {"seed_address", check_round_trip<reserialize_seed_address>, make_seed_address_seeds},
           {"api_query", check_round_trip<reserialize_query>, make_query_seeds},
           {"scenario", check_scenario_input, make_scenario_seeds},
           {"scenario_override", check_override_input, make_override_seeds}};

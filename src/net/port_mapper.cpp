@@ -9,37 +9,21 @@
 #include <fstream>
 #include <sstream>
 
-#include <boost/endian/arithmetic.hpp>
-
 #include "base/clock.h"
 #include "crypto/random.h"
+#include "net/pcp_message.h"
 #include "net/socket.h"
 
 namespace blockrelay {
 namespace {
 
 constexpr std::uint16_t kPcpServerPort = 5'351;
-constexpr std::uint8_t kPcpVersion = 2, kMapOpcode = 1, kResponseBit = 0x80;
 /// After a crash, the gateway refuses the next process's nonce for this long, but still forwards.
 constexpr std::uint32_t kMappingLifetimeSeconds = 600;
 /// The lower limit is that of RFC 6887. The upper one restores a mapping after the gateway's
 /// restart.
 constexpr Duration kMinMappingInterval = 4s, kMaxMappingInterval = 60s;
 constexpr Duration kPcpResponseTimeout = 1s;
-
-/// A MAP request or response.
-struct PcpMessage {
-  std::uint8_t version = kPcpVersion, opcode = kMapOpcode, reserved = 0, result_code = 0;
-  boost::endian::big_uint32_t lifetime_s = 0;
-  /// A response has the gateway's epoch here.
-  IpAddress client_ip_address{};
-  std::array<std::uint8_t, 12> nonce{};
-  std::uint8_t protocol = 0;
-  std::array<std::uint8_t, 3> padding{};
-  boost::endian::big_uint16_t internal_port = 0, external_port = 0;
-  IpAddress external_ip_address = make_ipv4_address(0);
-};
-static_assert(sizeof(PcpMessage) == 60);
 
 /// The kernel lists the route with the lowest metric first.
 IpAddress find_default_gateway() {
@@ -119,20 +103,19 @@ class PortMapper {
 
   PcpMessage request_mapping(std::uint8_t protocol) {
     send_request(protocol, kMappingLifetimeSeconds);
+    PcpMessage request = request_;
+    request.protocol = protocol;
     const TimePoint deadline = std::chrono::steady_clock::now() + kPcpResponseTimeout;
     while (wait_for_input(socket_->get(), deadline - std::chrono::steady_clock::now())) {
-      PcpMessage response;
-      const ssize_t response_bytes =
-          check_errno(recv(socket_->get(), &response, sizeof response, MSG_DONTWAIT),
+      std::array<std::uint8_t, sizeof(PcpMessage)> datagram;
+      const std::size_t datagram_bytes =
+          check_errno(recv(socket_->get(), datagram.data(), datagram.size(), MSG_DONTWAIT),
                       "the gateway does not support PCP");
-      if (response_bytes != sizeof response || response.version != kPcpVersion ||
-          response.opcode != (kMapOpcode | kResponseBit) || response.nonce != request_.nonce ||
-          response.protocol != protocol || response.internal_port != request_.internal_port) {
-        continue;
-      }
-      if (response.result_code == 0) return response;
+      const auto response = parse_pcp_response(request, ByteSpan(datagram).first(datagram_bytes));
+      if (!response) continue;
+      if (response->result_code == 0) return *response;
       throw std::runtime_error(
-          fmt::format("the gateway refuses with PCP result_code={}", response.result_code));
+          fmt::format("the gateway refuses with PCP result_code={}", response->result_code));
     }
     throw std::runtime_error("the gateway does not answer PCP requests");
   }
