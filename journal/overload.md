@@ -103,7 +103,7 @@ Simulated with modelled nodes:
 - A wiped node fetches from one holder at 200 Mbit/s and 250 ms with 87% of the line for 13 blocks, and 91% for 41. Before, it was 86 and 90%, so the short run's miss is its start.
 - The burst of 100 on 48 nodes takes 25.1, 22.8 and 25.5 s (seeds 1 to 3), against a target of 24. In the first, the producer's uplink was full throughout, so only fewer surplus symbols can help.
 
-## Recovery, second round
+## Further changes to the recovery
 
 Simulated with modelled nodes unless stated. Each row has one run.
 
@@ -141,14 +141,14 @@ Processes shared three cores with their ledger and the emulator, which were 69 t
 | Case | Result | Limit | Target |
 | --- | --- | --- | --- |
 | Processes, 4 nodes at scale 2: burst of 12 at 70%, worst block from its publish call | 5.3 s, plus at most 1.1 s of a late call | 5 s | 7.5 s |
-| Processes, 3 nodes at 89 MB/s: pause, until the lag is under 3 s | 2.1, 2.0, 1.4 s; before this round 1.8, 1.4, 3.2 s | 0.8 s | 5 s |
-| The same with a kill, before the early sample | **9.7**, 3.6, 4.4 s; before this round 3.6, 3.4, 4.0 s | 0.8 s | 5 s |
+| Processes, 3 nodes at 89 MB/s: pause, until the lag is under 3 s | 2.1, 2.0, 1.4 s; before these changes 1.8, 1.4, 3.2 s | 0.8 s | 5 s |
+| The same with a kill, before the early sample | **9.7**, 3.6, 4.4 s; before these changes 3.6, 3.4, 4.0 s | 0.8 s | 5 s |
 | The same at the end of the round, on cores that were 96 to 99% busy | **11.8**, 2.7, 4.6 s; a wipe **did not recover** in the remaining 11 s of load, 3 of 3 runs | 0.8 s | 5 s; 20 s |
 | Processes, 4 nodes at scale 2 and 89 MB/s: kill | 3.3, 3.1, 3.1 s; 0.5.0 took 8.5 s, and once did not recover in 18 s | 0.8 s | 5 s |
 | The same: wipe, with a checkpoint and the pool sent again | 4.3, 3.7, 3.3 s | | 20 s |
 | Processes, 3 nodes at 50 Mbit/s: twice the load for 310 s | 74 MB/s; at most 1.3 GB per node; blocks took 0.6 s again 3.7 s after the backlog's last call | 77 MB/s | |
 | Simulated burst of 100 on 48 nodes | 23.1 s | 16 s | 24 s |
-| Simulated kill and wipe at 89 MB/s, with no pool for the missed blocks, before this round | **12.4** and **20.6 s** | 9.8 s | 5 and 20 s |
+| Simulated kill and wipe at 89 MB/s, with no pool for the missed blocks, before these changes | **12.4** and **20.6 s** | 9.8 s | 5 and 20 s |
 | 256 MB on 12 simulated nodes: burst of 5 at 70%, worst block | 8.1 s | 5.9 s | 1.5 times |
 | The same, one every 2.8 s: 3 s pause | 1.9 s | | |
 | The same: kill and wipe, with no pool for the missed blocks | **16** and **33 s** | 8.9 and 17 s on idle links | 1.5 times |
