@@ -70,9 +70,10 @@ StoredState IndexReader::load_state(std::size_t max_event_count) {
   const std::uint64_t last_sequence = state.totals.event_sequence;
   Query events = database_.start_query(
       "SELECT type, block_id, parent_id, height FROM events JOIN block_rows USING (held_sequence)"
-      " WHERE sequence > ? AND +sequence IN (held_sequence, outcome_sequence) AND flags & 6 = 0"
+      " WHERE sequence > ? AND +sequence IN (held_sequence, outcome_sequence) AND flags & ? = 0"
       " ORDER BY sequence",
-      last_sequence - std::min<std::uint64_t>(last_sequence, max_event_count));
+      last_sequence - std::min<std::uint64_t>(last_sequence, max_event_count),
+      std::uint64_t{kRejectedMark | kDeletedMark});
   while (events.read_row()) {
     state.latest_events.push_back({get_block_state(events, 0), events.get_hash(1),
                                    events.get_hash(2), events.get_integer(3)});
@@ -176,14 +177,14 @@ LogPage IndexReader::read_log(const LogCursor& cursor, const LogCursor& end,
     return database_.read_integer("SELECT digest = ? FROM held_log WHERE entry_count = ?",
                                   position.digest, position.entry_count) != 0;
   });
-  return read_log_page(
-      page,
-      database_.start_query(
-          "SELECT entry_count, digest, height, block_id,"
-          " signed_header IS NOT NULL AND flags & 6 = 0 AND height >= prune_height"
-          " FROM held_log JOIN block_rows USING (held_sequence)"
-          " WHERE entry_count > ? AND entry_count <= ? ORDER BY entry_count",
-          page.get_position(), std::min(end.entry_count, page.get_position() + kMaxLogScanCount)));
+  return read_log_page(page,
+                       database_.start_query(
+                           "SELECT entry_count, digest, height, block_id,"
+                           " signed_header IS NOT NULL AND flags & ? = 0 AND height >= prune_height"
+                           " FROM held_log JOIN block_rows USING (held_sequence)"
+                           " WHERE entry_count > ? AND entry_count <= ? ORDER BY entry_count",
+                           std::uint64_t{kRejectedMark | kDeletedMark}, page.get_position(),
+                           std::min(end.entry_count, page.get_position() + kMaxLogScanCount)));
 }
 
 LogPage IndexReader::read_header_log(const LogCursor& cursor, const LogCursor& end,
@@ -207,10 +208,11 @@ LogPage IndexReader::read_header_log(const LogCursor& cursor, const LogCursor& e
       page,
       database_.start_query(
           "SELECT entry_count, digest, headers.height, block_id, headers.signed_header NOT NULL"
-          " AND status != 1 AND ifnull(flags, 0) & 2 = 0 AND headers.height >= ?"
+          " AND status != 1 AND ifnull(flags, 0) & ? = 0 AND headers.height >= ?"
           " FROM headers LEFT JOIN blocks USING (block_id) LEFT JOIN marks USING (held_sequence)"
           " WHERE entry_count > ? AND entry_count <= ? ORDER BY entry_count",
-          min_height, position, std::min(end.entry_count, position + kMaxLogScanCount)));
+          std::uint64_t{kRejectedMark}, min_height, position,
+          std::min(end.entry_count, position + kMaxLogScanCount)));
 }
 
 std::optional<IndexedBlock> IndexReader::find_block(const BlockId& block_id) {
@@ -263,7 +265,8 @@ void IndexReader::visit_blocks_with_contents(
     const std::function<void(const BlockReference&)>& visitor) {
   const std::lock_guard lock(mutex_);
   Query query = database_.start_query(
-      "SELECT height, block_id FROM block_rows WHERE signed_header IS NOT NULL AND flags & 4 = 0");
+      "SELECT height, block_id FROM block_rows WHERE signed_header IS NOT NULL AND flags & ? = 0",
+      std::uint64_t{kDeletedMark});
   while (query.read_row()) visitor({query.get_integer(0), query.get_hash(1)});
 }
 

@@ -174,7 +174,8 @@ void IndexWriter::clear_index(const std::map<std::string_view, Bytes>& records) 
 void IndexWriter::load_totals() {
   totals_ = read_index_totals(get_database());
   for (Query rows = get_database().start_query(
-           "SELECT * FROM block_rows WHERE signed_header IS NOT NULL AND flags & 4 = 0");
+           "SELECT * FROM block_rows WHERE signed_header IS NOT NULL AND flags & ? = 0",
+           std::uint64_t{kDeletedMark});
        rows.read_row();) {
     usage_.add_block(get_block_row(rows), 1);
   }

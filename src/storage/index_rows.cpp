@@ -167,6 +167,8 @@ void SqliteTables::visit_rows_downwards(std::uint64_t max_height, const RowVisit
 
 std::vector<BlockRow> SqliteTables::find_garbage(std::uint64_t prune_height,
                                                  std::size_t max_count) {
+  // Rejected and not deleted. SQLite uses a partial index only for its literal condition.
+  static_assert(kRejectedMark == 2 && kDeletedMark == 4);
   std::vector<BlockRow> rejected_rows = read_block_rows(
       database_.start_query("SELECT * FROM block_rows WHERE held_sequence IN (SELECT held_sequence"
                             " FROM marks INDEXED BY rejected_contents WHERE flags & 6 = 2 LIMIT ?)",
