@@ -50,6 +50,17 @@ A dict became slightly slower, and the batch size from 64 up made no difference.
 `array.index`, and 32 for the OR of the eight byte columns, to which a scan of its result is added. Each object's reference count is a cache miss, so
 pure Python cannot reach 0.15 s for a list of objects. A ledger that needs that keeps the array of handles.
 
+On three cores of their own, the read takes 108 to 115 ms and the list 250 to 340. The list would take 85 ms if the handles ascended, and 45 with every object in the cache, so even then the
+sum would exceed 0.15 s. A ledger that then executes the block pays the same cache misses again, which `iterate_transactions` avoids. Reading one byte of each transaction:
+
+| Method | A loop, five runs, ms | `tools/benchmark_handles.py`, median ms |
+| --- | --- | --- |
+| A list that is already resolved | 402 to 475 | 850 |
+| Resolving the list first | 638 to 784 | 1,153 |
+| **`iterate_transactions`** | **518 to 638** | **780** |
+
+A lazy sequence as the result of `resolve_transactions` was rejected: it would only move the cost out of the measurement, and fail once the ledger removes the block from its pool.
+
 ## Choices
 
 - A reader has weak references to a draft's parts, as to a cached block, because 256 stalled readers could otherwise keep as many ended drafts in

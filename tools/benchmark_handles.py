@@ -77,6 +77,11 @@ class HandleBenchmark(Benchmark):
             received = self.client.get_block_handles(self.tip_id)
         with self.measure_operation("resolve handles, Python", self.megabytes, "MB"):
             results.append(received.resolve_transactions(self.pool))
+        with self.measure_operation("visit a resolved list, Python", self.megabytes, "MB"):
+            checksum = sum(transaction[-1] for transaction in results[-1])
+        with self.measure_operation("visit while resolving, Python", self.megabytes, "MB"):
+            transactions = received.iterate_transactions(self.pool)
+            check_equal("checksum", sum(transaction[-1] for transaction in transactions), checksum)
         check_equal("lists_match", results == 3 * [self.transactions], True)
 
     def measure_all_operations(self, repetition_count: int) -> None:

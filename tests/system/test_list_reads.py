@@ -32,6 +32,7 @@ def test_every_range_reads_as_bytes_and_as_handles(node, is_stored):
         assert list(received.handles) == expected_handles[first_index:end]
         for lookup in (pool, pool.__getitem__):
             assert received.resolve_transactions(lookup) == transactions[first_index:end]
+            assert list(received.iterate_transactions(lookup)) == transactions[first_index:end]
 
 
 def test_handle_list_has_the_documented_bytes(node):

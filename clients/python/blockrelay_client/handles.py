@@ -1,10 +1,12 @@
 """Handles, which are the ledger's own 64-bit names for pool transactions."""
 
+import bisect
+import itertools
 import re
 import struct
 import sys
 from array import array
-from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from operator import itemgetter
 
@@ -15,6 +17,8 @@ HANDLE_BYTES = 8
 COUNT_BYTES = 4
 LOOKUP_BATCH_COUNT = 2_048
 POOL_ENTRY_PREFIX = struct.Struct("<QI")
+
+Pool = Sequence[bytes] | Mapping[int, bytes] | Callable[[int], bytes]
 
 
 @dataclass(frozen=True)
@@ -35,7 +39,7 @@ class PoolSelection:
 class HandleList:
     """A list's transactions as they were in pool_epoch.
 
-    The handle at zero_indexes[i] is 0, and stands for transactions[i].
+    The handle at zero_indexes[i] is 0, and stands for transactions[i]. The indexes ascend.
     """
 
     pool_epoch: str
@@ -43,26 +47,40 @@ class HandleList:
     transactions: list[bytes]
     zero_indexes: list[int]
 
-    def resolve_transactions(
-        self, pool: Sequence[bytes] | Mapping[int, bytes] | Callable[[int], bytes]
-    ) -> list[bytes]:
+    def resolve_transactions(self, pool: Pool) -> list[bytes]:
         """pool maps each handle of pool_epoch to its bytes. A list is the fastest."""
-        if len(self.transactions) == len(self.handles):
-            return self.transactions.copy()
-        # Without zeros, the lookups need no Python code, so their cache misses overlap.
-        handles, placeholder = array("Q", self.handles), next(filter(None, self.handles))
-        for index in self.zero_indexes:
-            handles[index] = placeholder
         result: list[bytes] = []
-        for start in range(0, len(handles), LOOKUP_BATCH_COUNT):
-            batch = handles[start : start + LOOKUP_BATCH_COUNT].tolist()
-            if callable(pool):
-                result += map(pool, batch)
-            else:
-                result += itemgetter(*batch)(pool) if len(batch) > 1 else [pool[batch[0]]]
-        for index, transaction in zip(self.zero_indexes, self.transactions, strict=True):
-            result[index] = transaction
+        for batch in self._resolve_batches(pool):
+            result += batch
         return result
+
+    def iterate_transactions(self, pool: Pool) -> Iterator[bytes]:
+        """Like resolve_transactions, but yields each transaction while it is in the CPU's cache.
+
+        pool must keep the transactions until the iteration has ended.
+        """
+        return itertools.chain.from_iterable(self._resolve_batches(pool))
+
+    def _resolve_batches(self, pool: Pool) -> Iterator[list[bytes]]:
+        if len(self.transactions) == len(self.handles):
+            yield self.transactions
+            return
+        # Without zeros, the lookups need no Python code, so their cache misses overlap.
+        placeholder, first = next(filter(None, self.handles)), 0
+        for start in range(0, len(self.handles), LOOKUP_BATCH_COUNT):
+            handles = array("Q", self.handles[start : start + LOOKUP_BATCH_COUNT]).tolist()
+            end = bisect.bisect_left(self.zero_indexes, start + LOOKUP_BATCH_COUNT, first)
+            zero_indexes = self.zero_indexes[first:end]
+            for index in zero_indexes:
+                handles[index - start] = placeholder
+            if callable(pool):
+                batch = list(map(pool, handles))
+            else:
+                batch = list(itemgetter(*handles)(pool)) if len(handles) > 1 else [pool[handles[0]]]
+            for index, transaction in zip(zero_indexes, self.transactions[first:end], strict=True):
+                batch[index - start] = transaction
+            first = end
+            yield batch
 
 
 def encode_handles(handles: Iterable[int]) -> bytes:
