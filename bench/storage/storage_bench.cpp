@@ -96,7 +96,7 @@ void read_random_chunk(benchmark::State& state) {
 
 constexpr std::size_t kLargeStoreBlockCount = 100'000;
 
-/// The block files are empty, because start-up and replay never open an indexed block's file.
+/// The block files are empty, because startup and replay never open an indexed block's file.
 void fill_large_store(const std::string& path) {
   DiskBlockStore store(make_store_options(path));
   std::vector<SignedHeader> headers;

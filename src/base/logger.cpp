@@ -6,7 +6,7 @@
 namespace blockrelay {
 namespace {
 
-/// Admits the connection of every peer at start-up.
+/// Admits the connection of every peer at startup.
 constexpr int kLogBurstCount = 16;
 constexpr Duration kLimitedLogInterval = 5s;
 

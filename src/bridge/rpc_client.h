@@ -10,7 +10,7 @@ namespace blockrelay {
 
 struct RpcOptions {
   HostPort address;
-  /// Has USER:PASSWORD. It is read for each call, because the node rewrites it at each start.
+  /// Has USER:PASSWORD. It is read for each call, because the node rewrites it at each startup.
   std::string cookie_path;
 };
 

@@ -18,7 +18,7 @@ inline constexpr std::array kAllSimdLevels{SimdLevel::kPortable, SimdLevel::kNeo
 #endif
 
 /// Returns the CPU's highest level, capped by the environment variable BLOCKRELAY_SIMD. Throws
-/// InputError if the variable is invalid, so call this at start-up, before any job does.
+/// InputError if the variable is invalid, so call this at startup, before any job does.
 SimdLevel get_simd_level();
 
 /// Returns "gfni", "avx2", "neon" or "portable".

@@ -8,7 +8,7 @@ namespace blockrelay {
 class Relay;
 
 /// Reports a running node's bound addresses in its data directory, while this object exists. In
-/// between, the file keeps its disk space under another name, for a start on a full disk.
+/// between, the file keeps its disk space under another name, for a startup on a full disk.
 class AddressFile {
  public:
   /// Logs a warning if it cannot write the file.

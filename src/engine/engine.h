@@ -27,7 +27,7 @@ struct EngineConfig {
   std::optional<SigningKey> producer_key;
   /// Signs the symbols of the blocks whose headers the ledger signs.
   std::optional<SigningKey> stream_key;
-  /// Saved, so that it still applies to a later start without one.
+  /// Saved, so that it still applies to a later startup without one.
   std::optional<BlockReference> checkpoint;
   /// If set, the blocks below finalized_height - retain_height_count are pruned.
   std::optional<std::uint64_t> retain_height_count;
@@ -181,7 +181,7 @@ class Engine {
   /// Calls callback once the preceding decisions have taken effect.
   virtual void await_decisions(TimePoint now, WriteCallback callback) = 0;
   /// Calls callback once no stored block with a delivered parent is undelivered, as after the
-  /// recovery at a start, or when a save fails.
+  /// recovery at startup, or when a save fails.
   virtual void await_due_deliveries(TimePoint now, WriteCallback callback) = 0;
   virtual bool has_stream_key(const PublicKey& stream_key) const = 0;
   /// Throws ConflictError if below_height exceeds the tip's height plus 1, which would stop

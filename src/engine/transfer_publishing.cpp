@@ -45,7 +45,7 @@ void BlockTransfer::publish_block(TimePoint now, BlockPtr block, const IndexLook
     const BlockState state = index_.get_stored_state(block_id, lookups);
     if (state != BlockState::kHeld || !index_.are_deliveries_due())
       return callback(now, {.state = state});
-    // A start recovers a block as held, and the ledger's next request needs it delivered.
+    // Startup recovers a block as held, and the ledger's next request needs it delivered.
     return chain_.await_due_deliveries(now, [=, this](TimePoint time, const std::string& error) {
       const bool is_delivered = index_.find_delivered_height(block_id).has_value();
       callback(time, {error, false, is_delivered ? BlockState::kDelivered : BlockState::kHeld});

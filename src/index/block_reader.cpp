@@ -31,7 +31,7 @@ void BlockReader::schedule_recheck(const Recheck& recheck) {
 void BlockReader::recheck_damaged_blocks(
     const std::function<bool(const BlockId&)>& is_being_replaced) {
   if (interval_index_ == 0) {
-    // The index also lists the blocks whose files were missing at start-up.
+    // The index also lists the blocks whose files were missing at startup.
     rechecks_.clear();
     for (const BlockReference& block : index_.get_damaged_blocks()) {
       schedule_recheck({block.block_id, kFirstRecheckIntervalCount});

@@ -96,7 +96,7 @@ bool GrowthLimiter::update_saved_level(const Bucket& bucket, double level_bytes,
     saved_bytes = level_bytes;
     return true;
   }
-  // Rounded down, because the next start takes the saved level as the level, so that an excess
+  // Rounded down, because the next startup takes the saved level as the level, so that an excess
   // would accumulate.
   if (saved_bytes <= level_bytes && level_bytes <= saved_bytes + step_bytes) return false;
   saved_bytes = level_bytes <= step_bytes ? 0 : level_bytes - step_bytes / 2;

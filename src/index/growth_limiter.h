@@ -26,7 +26,7 @@ struct GrowthLimit {
 /// - So have its headers without blocks. Rationale: a delayed block must stay known.
 /// - burst_bytes applies only from finish_catch_up on. Rationale: a new node lacks the whole chain.
 /// - A level above a sixteenth of the burst is saved, and its producer gets no such exemption after
-///   a start. Rationale: each restart would otherwise permit another burst.
+///   a startup. Rationale: each restart would otherwise permit another burst.
 class GrowthLimiter {
  public:
   /// Added to each block's bytes for its file and its index entries.

@@ -1,4 +1,4 @@
-// The values that the engine keeps through BlockStore::write_record, and the state at a start.
+// The values that the engine keeps through BlockStore::write_record, and the state at startup.
 #pragma once
 
 #include "index/block_index.h"

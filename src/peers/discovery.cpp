@@ -28,7 +28,7 @@ constexpr double kMaxTrialRttShare = 0.8;
 constexpr Duration kRotationInterval = 5min;
 /// Lets the first addresses arrive, so that the first peer to connect cannot lift the group limit.
 constexpr Duration kGroupShortageDelay = 3s;
-/// After a start with saved addresses, the node neither closes nor tries links for this long.
+/// After a startup with saved addresses, the node neither closes nor tries links for this long.
 /// Rationale: its peers may be starting too, and each closed link prolongs their start.
 constexpr Duration kRestartSettleDuration = 20s;
 /// By this age, a link has an RTT estimate and has not been refused.

@@ -20,7 +20,7 @@ constexpr Duration kFirstAuditTimeout = 5s;
 /// correct nodes of a penalized subnet are suspect.
 constexpr Duration kPenaltyDuration = 1h;
 constexpr std::size_t kMaxPenaltyCount = 1'024;
-/// Exceeds the timeout of a start, but not a long catch-up.
+/// Exceeds the timeout of a startup, but not a long catch-up.
 constexpr Duration kMaxStartDuration = 90s;
 /// Peers may still depend on a node for this long after it has verified a block.
 constexpr Duration kForwardingDuration = 2s;

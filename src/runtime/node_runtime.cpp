@@ -190,7 +190,7 @@ NodeRuntime::~NodeRuntime() {
   try {
     store_.write_deferred_blocks();
   } catch (const std::exception&) {
-    // The next start loads them from their reference files.
+    // The next startup loads them from their reference files.
   }
 }
 

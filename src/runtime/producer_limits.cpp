@@ -80,7 +80,7 @@ void migrate_producer_limits(const std::string& data_directory,
   if (record.empty() ||
       (!digest.empty() && !std::ranges::equal(digest, compute_sha256({to_byte_span(text)})))) {
     const ProducerSet limited_set(apply_limits(limits, producers));
-    // The limits may concern a key that only a later start configures.
+    // The limits may concern a key that only a later startup configures.
     if (record.empty() && limited_set.get_producers() == producers) return;
     store.write_record(kProducersRecord, limited_set.serialize_record());
   }

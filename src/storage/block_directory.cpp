@@ -29,7 +29,7 @@ std::pair<std::string_view, std::string_view> split_block_file_name(std::string_
 
 BlockDirectory::BlockDirectory(FileSystem& file_system, std::string path, WriteMeter& write_meter)
     : file_system_(file_system), path_(std::move(path)), write_meter_(write_meter) {
-  // Start-up acts on the names that it finds, so they must be durable.
+  // Startup acts on the names that it finds, so they must be durable.
   file_system_.sync_directory(path_);
 }
 

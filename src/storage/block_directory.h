@@ -13,10 +13,10 @@ namespace blockrelay {
 
 /// A block is written to a temporary file whose directory entry is already durable, then synced
 /// and renamed. The rename is not synced, which removes one fsync from the critical path: after a
-/// power loss the complete file has either name, and start-up repeats the rename.
+/// power loss the complete file has either name, and startup repeats the rename.
 /// A block with a reference file is deferred. It counts as having a block file, and is read from
 /// memory.
-/// Thread safety: all functions may run concurrently, except those marked start-up only.
+/// Thread safety: all functions may run concurrently, except those marked startup only.
 class BlockDirectory {
  public:
   /// The directory must exist.
@@ -58,7 +58,7 @@ class BlockDirectory {
   /// An unreadable file counts as present.
   bool has_block_file(const BlockId& block_id);
 
-  // Start-up only.
+  // Startup only.
   /// Precedes the others. Defers the block of each reference file, even under a temporary name. A
   /// file whose log is missing or damaged is unresolved. It stays until its block is saved or
   /// removed, because the operator may restore the log. Renames each other temporary file that is

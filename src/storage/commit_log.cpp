@@ -9,7 +9,7 @@ namespace {
 
 constexpr std::string_view kCommitLogSuffix = ".commits";
 constexpr const char* kSnapshotName = "/commits.new";
-/// Covers the commits of a start that follows an upgrade or a repair on a full disk.
+/// Covers the commits of a startup that follows an upgrade or a repair on a full disk.
 constexpr std::uint64_t kInitialSpareBytes = 128 << 10;
 constexpr std::uint64_t kCommitLogExtensionBytes = 256 << 10;
 

@@ -15,10 +15,10 @@ namespace {
 
 using UpdateKind = IndexWriter::UpdateKind;
 
-/// The IDs of the deleted blocks whose files may remain. A start removes no other complete file.
+/// The IDs of the deleted blocks whose files may remain. Startup removes no other complete file.
 constexpr std::string_view kRemovalRecord = "pending_removals";
 
-/// The node can do without these records. A start or a decision may need any other, and must work
+/// The node can do without these records. Startup or a decision may need any other, and must work
 /// on a full disk.
 UpdateKind get_record_kind(std::string_view name) {
   if (name == kConfirmedCheckpointRecord || name == kLimitsDigestRecord)
@@ -147,7 +147,7 @@ void DiskBlockStore::write_deferred_blocks() {
 void DiskBlockStore::append_events(std::span<const BlockEvent> events,
                                    std::span<const SignedHeader> headers) {
   std::vector<BlockId> unused_ids;
-  // Start-up's adoption must work on a full disk.
+  // Startup's adoption must work on a full disk.
   const UpdateKind kind = events.empty() ? UpdateKind::kRecord : UpdateKind::kSave;
   get_writer().update_index(pool_log_ ? kind : UpdateKind::kReclaim, [&](IndexUpdater& updater) {
     unused_ids = updater.append_events(events, headers);

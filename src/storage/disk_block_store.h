@@ -50,7 +50,7 @@ class DiskBlockStore final : public IndexReader {
                                     std::size_t max_bytes = kMaxListBytes);
   /// Returns the offset of each chunk in that list, followed by its size. Throws DamagedBlockError.
   std::vector<std::uint32_t> read_chunk_offsets(const BlockId& block_id);
-  /// Returns the number of block files that start-up found without a record, and that remain.
+  /// Returns the number of block files that startup found without a record, and that remain.
   std::size_t count_unrecorded_files() { return unused_files_.count_unrecorded_files(); }
 
  private:
@@ -62,7 +62,7 @@ class DiskBlockStore final : public IndexReader {
   PoolLogFiles log_files_;
   BlockDirectory directory_;
   UnusedFiles unused_files_{directory_};
-  /// The blocks whose files were missing at start-up.
+  /// The blocks whose files were missing at startup.
   std::vector<BlockReference> missing_blocks_;
   /// Keeps an undo, after which deleted blocks can be saved again, from overlapping their removal.
   std::mutex garbage_mutex_;

@@ -59,7 +59,7 @@ IndexFiles::~IndexFiles() {
     // With a limit, closing the connection would truncate the log.
     database_.run_script("PRAGMA journal_size_limit = -1");
   } catch (const std::exception&) {
-    // The next start allocates it again.
+    // The next startup allocates it again.
   }
 }
 

@@ -24,7 +24,7 @@ class IndexFiles {
   Database& get_database() { return database_; }
   /// Returns 0 for a new index.
   std::uint64_t read_format_version() { return database_.read_integer("PRAGMA user_version"); }
-  /// Ends the settings for start-up's large transactions. Commits are no longer synced.
+  /// Ends the settings for startup's large transactions. Commits are no longer synced.
   void finish_start_up();
   /// Allocates the log, and extends the database file by the spare space.
   void allocate_spare_space();

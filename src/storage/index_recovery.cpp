@@ -10,7 +10,7 @@
 namespace blockrelay {
 namespace {
 
-/// A start skips a random number of commit IDs below this, in case the clock has gone back.
+/// Startup skips a random number of commit IDs below this, in case the clock has gone back.
 constexpr std::uint64_t kMaxCommitIdGap = 1 << 20;
 constexpr std::size_t kSnapshotFrameBytes = 1 << 20;
 constexpr std::string_view kLogRepairAdvice =
@@ -49,7 +49,7 @@ IndexWriter::IndexWriter(const DiskStoreOptions& options, FileSystem& file_syste
   load_totals();
   const std::string owner = file_system.resolve_path(options.data_directory);
   if (std::ranges::equal(read_record(kOwnerRecord), to_byte_span(owner))) return;
-  // The node must start on a full disk. The next start repeats this.
+  // The node must start on a full disk. The next startup repeats this.
   try_storage_operation(
       [&] { write_record(UpdateKind::kReclaim, kOwnerRecord, to_byte_span(owner)); });
 }
@@ -141,7 +141,7 @@ void IndexWriter::replay_log(std::uint64_t after_commit_id) {
 }
 
 // A lack of space leaves the index in its former format. After an interruption between the two
-// transactions, the next start writes the log again, or rebuilds the index from it.
+// transactions, the next startup writes the log again, or rebuilds the index from it.
 void IndexWriter::create_log(const std::function<void()>& body) {
   Database& database = get_database();
   try {

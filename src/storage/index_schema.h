@@ -10,7 +10,7 @@ constexpr std::uint64_t kFormatVersion = 5;
 
 /// The resolved path of the data directory that last opened the commit log.
 constexpr std::string_view kOwnerRecord = "owner";
-/// The next start adds the block files that have no record, if this record is not empty.
+/// The next startup adds the block files that have no record, if this record is not empty.
 constexpr std::string_view kAdoptionRecord = "adopts_files";
 
 /// Raises the index from format_version to kFormatVersion, in the caller's transaction. An empty

@@ -23,7 +23,7 @@ class IndexWriter {
     kRecord,
     /// May use the spare space, so it works on a full disk.
     kDecision,
-    /// Frees space, or is needed for a start. May use the log's spare space to its end.
+    /// Frees space, or is needed for startup. May use the log's spare space to its end.
     kReclaim,
   };
 

@@ -15,7 +15,7 @@ constexpr std::size_t kLogFieldBytes = 2 * sizeof(std::uint64_t);
 constexpr std::uint64_t kMaxLogFileBytes = 32 << 20;
 /// A smaller limit still frees its space in parts of this share.
 constexpr std::uint64_t kMinLogFileCount = 8;
-/// Exceeds the transactions of any file, so a start needs no scan to find an unused number.
+/// Exceeds the transactions of any file, so a startup needs no scan to find an unused number.
 constexpr std::uint64_t kRestartSequenceGap = 1 << 24;
 constexpr std::uint64_t kMaxLogSequence = std::uint64_t{1} << 62;
 static_assert((kMaxLogFileBytes + PoolLogFiles::kMaxBatchBytes) / (kLengthPrefixBytes + 1) <

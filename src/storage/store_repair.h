@@ -7,13 +7,13 @@
 
 namespace blockrelay {
 
-/// Replaces a commit log that is missing, damaged or older than the index. The next start then
+/// Replaces a commit log that is missing, damaged or older than the index. The next startup then
 /// calls adopt_block_files.
 void recover_store(const std::string& data_directory,
                    FileSystem& file_system = get_posix_file_system());
 
 /// Deletes the events and every decision except the producer set. The block files are deleted too,
-/// or else adopted by the next start.
+/// or else adopted by the next startup.
 void wipe_store(const std::string& data_directory, bool keeps_blocks,
                 FileSystem& file_system = get_posix_file_system());
 

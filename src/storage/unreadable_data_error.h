@@ -13,7 +13,7 @@ class UnreadableDataError : public StorageError {
   using StorageError::StorageError;
 };
 
-/// Follows the error of a file that start-up must read.
+/// Follows the error of a file that startup must read.
 constexpr std::string_view kUnreadableFileAdvice =
     "the file may contain a held block, so make it readable, or move it out of the directory to "
     "fetch that block from a peer";

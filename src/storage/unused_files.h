@@ -7,7 +7,7 @@
 namespace blockrelay {
 
 /// A file that cannot be removed delays no other file, and is tried again later.
-/// An unrecorded file, which start-up has found, may be the only copy of a block that was held
+/// An unrecorded file, which startup has found, may be the only copy of a block that was held
 /// under a newer log. It stays until its block is saved again, or a new prune covers it. Thread
 /// safety: all functions may run concurrently.
 class UnusedFiles {

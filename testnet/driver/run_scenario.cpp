@@ -21,7 +21,7 @@ namespace {
 
 constexpr Duration kConnectionTimeout = 180s;
 constexpr Duration kConnectionProbeInterval = 250ms;
-/// From the last link's handshake to the first publish call, so that start-up traffic has ended.
+/// From the last link's handshake to the first publish call, so that startup traffic has ended.
 constexpr Duration kIdleTimeBeforeFirstBlock = 2s;
 /// From the end of observation to the final byte count, which includes what was still in flight.
 constexpr Duration kDrainTime = 500ms;

@@ -1,4 +1,4 @@
-"""Start-up keeps every block that may have been held."""
+"""Startup keeps every block that may have been held."""
 
 import contextlib
 import shutil

@@ -84,7 +84,7 @@ class Network:
         )
 
     def get_restart_time(self, node: int, node_start_ms: float) -> float:
-        """Returns when the restart that completed at node_start_ms began; 0 for a first start."""
+        """Returns when the restart that completed at node_start_ms began; 0 for a first startup."""
         end_times = (
             fault.end_ms
             for fault in self.faults.values()

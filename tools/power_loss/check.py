@@ -106,7 +106,7 @@ def _check_node(
     directory = cluster.directory / name
     client = RelayClient(directory)
     chain_id = client.get_status()["chain_id"]
-    # A block whose interrupted save start-up completes may be delivered after the API opens.
+    # A block whose interrupted save startup completes may be delivered after the API opens.
     cluster.wait_until(
         lambda: not _has_deliverable_block(_read_event_log(directory), chain_id),
         f"{name} has delivered every held block whose parent is delivered",
