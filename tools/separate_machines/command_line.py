@@ -47,6 +47,7 @@ def parse_arguments(description: str) -> argparse.Namespace:
     add_option("--interface", required=True, help="leads to the other machines")
     add_option("--mbps", type=float, required=True, help="this machine's uplink, for the report")
     add_option("--downlink-mbps", type=float, help="if it differs from --mbps")
+    add_option("--background-mbps", type=float, default=0, help="other traffic, in each direction")
     add_option("--site-index", type=int, default=0, help="on a ring of sites, for the report")
     add_option("--data-directory", type=Path, required=True, help="on the disk to measure")
     add_option("--output", type=Path, required=True, help="receives compressed JSON")

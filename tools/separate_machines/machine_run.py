@@ -69,7 +69,11 @@ class MachineRun:
 
     def _sample_until(self, deadline: float, samples: list[dict[str, float]]) -> None:
         while self._get_time() < deadline:
-            samples.append({"time": self._get_time(), **self._sampler.read_sample()})
+            sample = {"time": self._get_time(), **self._sampler.read_sample()}
+            elapsed_s = sample["time"] - self._options.start_time
+            for name in "sent_bytes", "received_bytes":
+                sample[name] -= elapsed_s * self._options.background_mbps * 1e6 / 8
+            samples.append(sample)
             time.sleep(SAMPLE_INTERVAL_S)
 
     def _select_nodes(self, height: int) -> tuple[int, list[int]]:
@@ -202,8 +206,8 @@ def run_machine(plan: Plan, options: argparse.Namespace) -> dict[str, Any]:
     return {
         "index": options.index,
         "site_index": options.site_index,
-        "mbps": options.mbps,
-        "downlink_mbps": options.downlink_mbps or options.mbps,
+        "mbps": options.mbps - options.background_mbps,
+        "downlink_mbps": (options.downlink_mbps or options.mbps) - options.background_mbps,
         "hop_delay_p99_ms": diagnostics["hop_delay"]["p99_ms"],
         "hop_delay_parts": split_hop_delay(diagnostics),
         "simd_kernel": diagnostics["simd_kernel"],

@@ -107,7 +107,7 @@ def explain_last_nodes(receivers: list[NodeBlock], t90_ms: float) -> Result:
 
     last_nodes = [node for node in receivers if node.get_stage_ms("held") > t90_ms]
     return {
-        "by_mbps": Counter(node.mbps for node in last_nodes),
+        "by_mbps": Counter(node.downlink_mbps for node in last_nodes),
         "by_phase": Counter(map(find_cause, last_nodes)),
     }
 
@@ -135,7 +135,7 @@ def report_block(
     t90_ms = get_percentile(held_ms, 90)
     usages = [node.measure_usage(min(t90_ms, node.get_stage_ms("held"))) for node in receivers]
     totals = [node.measure_growth(math.inf) for node in receivers]
-    slowest_mbps = min(node.mbps for node in receivers)
+    slowest_mbps = min(node.downlink_mbps for node in receivers)
     return {
         "list_mb": producer.result["list_bytes"] / 1e6,
         "producer_mbps": producer.mbps,
@@ -174,7 +174,7 @@ def report_block(
             ]
             / node.get_needed_bytes()
             for node in receivers
-            if node.mbps == slowest_mbps
+            if node.downlink_mbps == slowest_mbps
         ),
         "last_nodes": explain_last_nodes(receivers, t90_ms),
     }
