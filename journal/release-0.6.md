@@ -15,3 +15,4 @@ which ended the observation. That limit ignored the backlog: in seed 8805091 the
 every 15 s, but no longer than a flood of whole blocks would take. All 21 then passed, within 41 s of the last publish call.
 
 The slowness is real, though. A block that needs 7 kB costs its producer 50 to 120 kB, so 25 of them take 7.4 s on 2.7 Mbit/s, against a limit of 0.46 s. On 70 Mbit/s a block takes 14 ms. It is a known issue, and its cause is not traced.
+The new bound is as strict for promise 4, but weak for speed: a drain three times as slow would pass.
