@@ -1,6 +1,8 @@
 #include "testnet/emulator/gateway_socket.h"
 
 #include <arpa/inet.h>
+#include <linux/filter.h>
+#include <netinet/ip.h>
 #include <netinet/udp.h>
 #include <sys/socket.h>
 
@@ -111,6 +113,14 @@ void send_messages(const UniqueDescriptor& socket, std::span<mmsghdr> messages) 
   }
 }
 
+/// Returns the bound port.
+std::uint16_t bind_any_address(const UniqueDescriptor& socket, std::uint16_t port) {
+  const sockaddr_in address{.sin_family = AF_INET, .sin_port = htons(port)};
+  check_errno(bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)),
+              "bind");
+  return get_bound_address(socket).port;
+}
+
 }  // namespace
 
 in_addr to_address(NodeIndex node) { return {htonl(kFirstNodeAddress + node)}; }
@@ -133,7 +143,21 @@ std::string get_public_host(const NatModel& nats, NodeIndex node) {
   return format_host(to_public_address(nats, {node}));
 }
 
-GatewaySocket::GatewaySocket(const NatModel* nats)
+void bind_shared_port(const UniqueDescriptor& socket, bool is_tcp, SharedPort& shared_port) {
+  set_socket_option(socket, SOL_SOCKET, SO_REUSEPORT, 1);
+  shared_port.port = bind_any_address(socket, shared_port.port);
+  if (is_tcp) check_errno(listen(socket.get(), SOMAXCONN), "listen");
+  std::array<sock_filter, 5> instructions{
+      {BPF_STMT(BPF_LD | BPF_W | BPF_ABS,
+                static_cast<std::uint32_t>(SKF_NET_OFF + offsetof(iphdr, saddr))),
+       BPF_STMT(BPF_ALU | BPF_SUB | BPF_K, kFirstNodeAddress),
+       BPF_STMT(BPF_ALU | BPF_MUL | BPF_K, shared_port.socket_count),
+       BPF_STMT(BPF_ALU | BPF_DIV | BPF_K, shared_port.node_count), BPF_STMT(BPF_RET | BPF_A, 0)}};
+  set_socket_option(socket, SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF,
+                    sock_fprog{instructions.size(), instructions.data()});
+}
+
+GatewaySocket::GatewaySocket(const NatModel* nats, SharedPort& shared_port)
     : nats_(nats), socket_(check_errno(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket")) {
   set_socket_option(socket_, SOL_SOCKET, SO_BINDTODEVICE, "lo");
   set_socket_option(socket_, SOL_SOCKET, SO_RCVBUF, kRequestedBufferBytes);
@@ -143,12 +167,8 @@ GatewaySocket::GatewaySocket(const NatModel* nats)
   // Packets that are never fragmented need no IP ID, which costs a hash and a shared counter.
   set_socket_option(socket_, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO);
   set_socket_option(socket_, SOL_UDP, UDP_GRO, 1);
-  sockaddr_in address{.sin_family = AF_INET};
-  auto* const generic_address = reinterpret_cast<sockaddr*>(&address);
-  socklen_t address_bytes = sizeof(address);
-  check_errno(bind(socket_.get(), generic_address, address_bytes), "bind");
-  check_errno(getsockname(socket_.get(), generic_address, &address_bytes), "getsockname");
-  port_ = ntohs(address.sin_port);
+  if (nats) bind_shared_port(socket_, /*is_tcp=*/false, shared_port);
+  port_ = nats ? shared_port.port : bind_any_address(socket_, /*port=*/0);
 }
 
 std::size_t GatewaySocket::get_receive_buffer_bytes() const {

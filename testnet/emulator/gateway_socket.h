@@ -36,13 +36,25 @@ struct Packet {
   bool is_tcp = false;
 };
 
+/// Nodes with NATs pass addresses on, so the sockets of all threads must have one port.
+struct SharedPort {
+  /// 0 until the first socket is bound.
+  std::uint16_t port = 0;
+  std::uint32_t socket_count = 1, node_count = 1;
+};
+
+/// Binds socket to the port on every address, and lets a TCP socket listen. The i-th socket of each
+/// protocol gets the input from the i-th of socket_count equal ranges of nodes.
+void bind_shared_port(const UniqueDescriptor& socket, bool is_tcp, SharedPort& shared_port);
+
 /// One port on every address of the loopback interface, and on no other interface. A node reaches a
 /// peer at the peer's host and this port, and receives that peer's packets from the same address.
 /// Thread safety: get_port may be called concurrently with any method.
 class GatewaySocket {
  public:
-  /// With nats, which must outlive this object, a peer has its public address instead.
-  explicit GatewaySocket(const NatModel* nats = nullptr);
+  /// With nats, which must outlive this object, a peer has its public address instead, and the
+  /// socket uses shared_port.
+  GatewaySocket(const NatModel* nats, SharedPort& shared_port);
 
   std::uint16_t get_port() const { return port_; }
   int get_descriptor() const { return socket_.get(); }

@@ -47,15 +47,14 @@ class LinkEmulator::Shard {
         remote_batches_(emulator.share_.host_count) {}
 
   /// Returns the index of the socket for one more node.
-  std::size_t add_node(double uplink_rate) {
+  std::size_t add_node(double uplink_rate, SharedPort& shared_port) {
     const double bytes = kBufferOverheadFactor * uplink_rate * to_seconds(kBufferedTime);
     const NatModel* const nats = emulator_.model_.get_nat_model();
-    // Nodes with NATs pass addresses on, so these must all have one port.
     if (bytes > unused_buffer_bytes_ && (!nats || sockets_.empty())) {
-      unused_buffer_bytes_ = sockets_.emplace_back(nats).get_receive_buffer_bytes();
+      unused_buffer_bytes_ = sockets_.emplace_back(nats, shared_port).get_receive_buffer_bytes();
       poll_entries_.push_back({.fd = sockets_.back().get_descriptor(), .events = POLLIN});
       due_packets_.emplace_back();
-      if (nats) tcp_gateway_.emplace(*nats, sockets_.back().get_port());
+      if (nats) tcp_gateway_.emplace(*nats, shared_port);
     }
     unused_buffer_bytes_ -= bytes;
     return sockets_.size() - 1;
@@ -130,6 +129,8 @@ class LinkEmulator::Shard {
       tcp_gateway_->receive_packets(emulator_.node_ports_.size(), payloads_, batch_);
     for (Packet& packet : batch_) {
       if (NatModel* const nats = emulator_.model_.get_nat_model()) {
+        BLOCKRELAY_CHECK(emulator_.shards_[emulator_.routes_[packet.source].shard_index].get() ==
+                         this);
         const auto port = nats->translate_packet(
             packet.time, packet.source,
             {packet.destination, packet.destination_port, packet.is_tcp}, packet.ttl);
@@ -291,7 +292,8 @@ LinkEmulator::LinkEmulator(const NetworkConfig& config, const EmulatorOptions& o
       node_ports_(config.nodes.size()),
       released_bytes_(config.nodes.size()) {
   BLOCKRELAY_CHECK(config.nats.empty() ||
-                   (options.thread_count == 1 && config.nat_port_count <= kEmulatedPortCount));
+                   (share_.host_count == 1 && options.thread_count <= config.nodes.size() &&
+                    config.nat_port_count <= kEmulatedPortCount));
   while (shards_.size() < options.thread_count) {
     shards_.push_back(std::make_unique<Shard>(*this, options));
   }
@@ -299,10 +301,13 @@ LinkEmulator::LinkEmulator(const NetworkConfig& config, const EmulatorOptions& o
   for (NodeIndex node = 0; node < node_count; ++node)
     routes_.push_back({share_.find_host(node, node_count)});
   const std::vector<NodeIndex> local_nodes = share_.list_nodes(node_count);
+  SharedPort shared_port{.socket_count = static_cast<std::uint32_t>(shards_.size()),
+                         .node_count = static_cast<std::uint32_t>(node_count)};
   for (const NodeIndex node : local_nodes) {
     Route& route = routes_[node];
     route.shard_index = (node - local_nodes.front()) * shards_.size() / local_nodes.size();
-    route.socket_index = shards_[route.shard_index]->add_node(config.nodes[node].uplink_rate);
+    route.socket_index =
+        shards_[route.shard_index]->add_node(config.nodes[node].uplink_rate, shared_port);
   }
   for (const auto& shard : shards_) shard->start_thread();
   if (mesh_) mesh_->set_packet_handler(std::bind_front(&LinkEmulator::receive_batch, this));

@@ -1,6 +1,5 @@
 #include "testnet/emulator/tcp_gateway.h"
 
-#include <fcntl.h>
 #include <poll.h>
 
 #include <cstring>
@@ -12,9 +11,11 @@ IpAddress to_ip_address(in_addr address) { return make_ipv4_address(ntohl(addres
 
 }  // namespace
 
-TcpGateway::TcpGateway(const NatModel& nats, std::uint16_t port)
-    : nats_(nats), listener_(listen_on_tcp_socket("gateway", {make_ipv4_address(0), port})) {
-  check_errno(fcntl(listener_.get(), F_SETFL, O_NONBLOCK), "fcntl");
+TcpGateway::TcpGateway(const NatModel& nats, SharedPort& shared_port)
+    : nats_(nats),
+      listener_(
+          check_errno(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket")) {
+  bind_shared_port(listener_, /*is_tcp=*/true, shared_port);
 }
 
 void TcpGateway::receive_packets(std::size_t node_count, PayloadPool::Cache& payloads,

@@ -12,9 +12,9 @@ namespace blockrelay::testnet {
 /// packet without a payload stands for the end of its connection.
 class TcpGateway {
  public:
-  /// Listens at port on every address, so it requires a private network namespace. nats must
+  /// Listens at shared_port on every address, so it requires a private network namespace. nats must
   /// outlive this object.
-  TcpGateway(const NatModel& nats, std::uint16_t port);
+  TcpGateway(const NatModel& nats, SharedPort& shared_port);
 
   /// Appends the pending records, and sends those that a full socket has left.
   void receive_packets(std::size_t node_count, PayloadPool::Cache& payloads,

@@ -43,9 +43,8 @@ EmulatorOptions select_emulator_options(const Plan& plan, HostMesh& mesh) {
     max_rate = std::max(max_rate, rates.uplink_rate);
   }
   const std::size_t required_thread_count = 1 + total_rate / kUplinkRatePerEmulatorThread;
-  const std::size_t thread_count =
-      plan.scenario.network.discovery ? 1
-                                      : std::min(required_thread_count, (get_core_count() + 1) / 2);
+  const std::size_t thread_count = std::min<std::size_t>(
+      {required_thread_count, (get_core_count() + 1) / 2, plan.get_node_count()});
   const Duration packet_time = from_seconds(kFullPacketBytes / max_rate);
   const Range<double> rtt_ms = plan.scenario.network.rtt_ms;
   const double in_flight_bytes =

@@ -71,6 +71,14 @@ def test_nodes_without_udp_get_every_block_despite_loss(tmp_path, mode):
         assert block["t95_ms_by_class"]["tcp"] > 0
 
 
+def test_several_emulator_threads_carry_udp_and_tcp(tmp_path):
+    """At scale 1, the uplinks require several threads, which a host with three cores allows."""
+    result = run_testnet(tmp_path, "run", "network.udp_blocked_percent=30", "network.scale=1")
+    for block in read_successful_report(tmp_path, "run", result)["blocks"]:
+        assert None not in block["held_ms"]
+        assert block["peer_counts"]["udp_blocked"]["minimum"] > 0
+
+
 def test_isolated_nodes_count_against_t95(tmp_path):
     """The seed has 24 slots, and no other node can be dialled."""
     settings = "unreachable_percent=100", "symmetric_nat_percent=100", "unfiltered_nat_percent=0"
