@@ -11,7 +11,7 @@
 - **A link moves to UDP by path validation.** A new handshake would have ended the link, and a full node might not have admitted it again. The move also makes it
   harmless if TCP wins a race, so the dial can fall back early.
 - **No flag says whether a node accepts TCP.** A refused connection shows that in one round trip.
-- **The listener is bound after the API,** because 0.5.0 allowed both to have one port number, and `tools/check_fault_record.py` uses that. A failed bind was
+- **The listener is bound after the API,** because 0.5.0 allowed both to have one port number, and `tools/check_fault_record.py` used that. A failed bind was
   first final. On a busy host, the port was often another program's temporary one, so it is now retried.
 - **A node with only TCP links assumes 200 Mbit/s,** and a window limits each link. It first kept the initial 10 Mbit/s for ever, so 8 MB took 7.1 s on loopback.
 - **A last resort as a parent** is a constant debt in the `PeerHistory`, which the trees, the roots and the choice of parents already respect.

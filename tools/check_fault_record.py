@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Records clients' requests to six node processes under random faults, and checks the record
+"""Records clients' requests to node processes under random faults, and checks the record
 against the promises. Exit status: 0 on success, 1 for a violation or an undetected mutation,
 2 for a failed run."""
 

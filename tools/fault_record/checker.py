@@ -9,6 +9,7 @@ from .record import Record
 from .rules.blocks import check_publishes, check_reads
 from .rules.decisions import check_tips
 from .rules.events import check_events
+from .rules.latency import check_latencies, print_latencies
 from .rules.processes import check_processes
 from .rules.requests import check_requests
 from .rules.snapshots import check_snapshots
@@ -25,6 +26,7 @@ def check_record(record: Record) -> Model:
     check_requests(model)
     check_processes(model)
     check_snapshots(model)
+    check_latencies(model)
     return model
 
 
@@ -33,6 +35,9 @@ def print_report(record: Record, example_count: int = 1) -> bool:
     model = check_record(record)
     faults = Counter(entry["fault"] for entry in model.entries_by_kind["fault"])
     print(f"entry_count={len(record['records'])} block_count={len(record['blocks'])}")
+    print(f"request_count={sum('method' in entry for entry in record['records'])}", end=" ")
+    print(f"event_count={len(model.entries_by_kind['event'])}")
+    print_latencies(model)
     print(f"fault_count={faults.total()} {dict(faults)}")
     print(f"rule_count={len(model.check_counts)} violated_rule_count={len(model.violations)}")
     for rule, violations in model.violations.items():

@@ -68,7 +68,7 @@ def create_mutations(baseline: Model) -> dict[str, Mutation]:
     blocks, root_id, get_height = baseline.blocks, baseline.chain.root_id, baseline.chain.get_height
     highest_id = max(blocks, key=get_height)
     used_ids = {root_id, *(entry.get("block_id") for entry in baseline.record["records"])}
-    unpublished_id = next(block_id for block_id in blocks if block_id not in used_ids)
+    unpublished_id = next((block_id for block_id in blocks if block_id not in used_ids), root_id)
 
     def select_entries(kind: str, **fields: object) -> list[Entry]:
         return [
@@ -88,7 +88,9 @@ def create_mutations(baseline: Model) -> dict[str, Mutation]:
 
     drop_entry = set_fields(kind="dropped")
     reads, events = select_entries("read", status=200), select_entries("event")
-    snapshots = select_entries("snapshot", phase="undone")
+    snapshots = select_entries("snapshot", phase="undone") or select_entries(
+        "snapshot", phase="healed"
+    )
     return {
         "event gap without a pruned event": (events, drop_entry),
         "events differ from the held blocks": (
@@ -130,6 +132,16 @@ def create_mutations(baseline: Model) -> dict[str, Mutation]:
             lambda entry: entry["reply"].pop("stream_key"),
         ),
         "served transactions are wrong": (None, set_fields(digest="0")),
+        "served handles are wrong": (None, set_fields(digest="0")),
+        "height lists a wrong block": (None, set_reply(pending_ids=[root_id])),
+        "height omits a held block": (None, set_reply(blocks=[])),
+        "response contradicts the pool_epoch": (None, set_error(409, "stale_pool_epoch")),
+        "unknown handles differ from the removed ones": (None, set_fields(removed_handles=[0])),
+        "block exceeds 3 s during an upgrade": (
+            None,
+            lambda entry: entry.update(start=entry["start"] - 3),
+        ),
+        "lagging node stalls for 20 s": (None, lambda entry: entry.update(start=-1000)),
         "held block is absent": (None, set_error(404, "block_not_found")),
         "listed block is unreadable without faults": (None, set_error(503, "block_damaged")),
         "start deletes a block": (select_entries("files"), lose_files),

@@ -3,7 +3,8 @@
 `records` lists the entries. Each has a `kind`, a `node`, the monotonic times `start` and `end`, and
 a `generation`, which counts the replacements of the node's event log. A request has `generation` or
 `process_index` None if that value changed meanwhile, and `status` 0 if it got no response.
-`blocks` maps IDs to blocks, the root first. `links` lists the pairs of configured peers.
+`blocks` maps IDs to blocks, the root first. `links` lists the pairs of configured peers, or all
+pairs if `has_discovery` is set.
 """
 
 from functools import cache
@@ -25,6 +26,8 @@ RESOURCE_FAULTS = {
     "read_error",
     "open_error",
 }
+# The ledger repeats a publish call with bytes after these errors.
+HANDLE_ERRORS = ("stale_pool_epoch", "unknown_handle")
 
 
 def get_error_code(entry: Entry) -> str | None:

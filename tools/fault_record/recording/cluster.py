@@ -7,19 +7,19 @@ import signal
 import subprocess
 import threading
 import time
+from collections.abc import Callable
 from dataclasses import dataclass
 from hashlib import sha256
+from itertools import combinations
 from pathlib import Path
 from typing import Any
 
 from ..record import Block, Chain, Entry, Record
-from .firewall import Firewall
+from .handles import resolve_handle_list
+from .network import Router
 from .node import CHAIN_ID, Body, Node
 
-POOL_BYTES = 60 << 20
 REQUEST_TIMEOUT_S = 90
-# A ring with two chords, as indexes of nodes.
-LINKS = [(0, 1), (1, 2), (2, 3), (3, 4), (4, 5), (5, 0), (0, 3), (4, 1)]
 
 
 @dataclass(frozen=True)
@@ -27,13 +27,31 @@ class Settings:
     program: Path
     seed: int
     duration_s: float
-    rate: float
-    has_large_blocks: bool
     skipped_faults: frozenset[str]
+    is_open_network: bool
+    pool_bytes: int = 60 << 20
+    node_count: int = 6
+    rate: float = 1
+    has_large_blocks: bool = False
+    uplink_mbps: float | None = None
+    has_discovery: bool = False
+    # The settings of the chain workload. Without block_bytes, the workload is random.
+    block_bytes: int | None = None
+    load_percent: float = 70
+    max_backlog_bytes: int = 0
+    previous_program: Path | None = None
+
+    def list_links(self) -> list[tuple[int, int]]:
+        """Returns a ring with chords. Each link joins an even and an odd index."""
+        count = self.node_count
+        if self.has_discovery:
+            return []
+        ring = [(index, (index + 1) % count) for index in range(count)]
+        return ring + [(index, index - 3) for index in range(3, count) if count > 4 and index != 5]
 
 
 class Cluster:
-    def __init__(self, settings: Settings, nodes: list[Node]) -> None:
+    def __init__(self, settings: Settings, nodes: list[Node], router: Router) -> None:
         self.settings = settings
         self.nodes = nodes
         self.archive = nodes[0]
@@ -43,16 +61,23 @@ class Cluster:
         self.chain = Chain(self.blocks)
         self.published_ids: list[str] = []
         self.finalized_ids = [CHAIN_ID]
-        self.firewall = Firewall()
+        self.router = router
+        # The key is (pool_epoch, handle).
+        self.transactions_by_handle: dict[tuple[str, int], bytes] = {}
+        self.find_transaction: Callable[[tuple[str, int]], bytes | None] = (
+            self.transactions_by_handle.get
+        )
         self.load_stopped = threading.Event()
         self.followers_stopped = threading.Event()
 
     def build_record(self) -> Record:
+        links = self.settings.list_links() or list(combinations(range(len(self.nodes)), 2))
         return dict(
             records=list(self.entries),
             blocks=dict(self.blocks),
-            links=[(self.nodes[a].name, self.nodes[b].name) for a, b in LINKS],
-            pool_bytes=POOL_BYTES,
+            links=[(self.nodes[a].name, self.nodes[b].name) for a, b in links],
+            has_discovery=self.settings.has_discovery,
+            pool_bytes=self.settings.pool_bytes,
             nodes={
                 node.name: dict(
                     retain_count=node.retain_count,
@@ -62,6 +87,12 @@ class Cluster:
                 for node in self.nodes
             },
         )
+
+    def start_thread(self, target: Callable[..., None], *arguments: object) -> threading.Thread:
+        """target's first argument is the cluster."""
+        thread = threading.Thread(target=target, args=(self, *arguments), daemon=True)
+        thread.start()
+        return thread
 
     def wait_for_next_request(self, mean_interval_s: float) -> bool:
         """Returns False once the load has stopped."""
@@ -92,9 +123,14 @@ class Cluster:
         self, kind: str, node: Node, method: str, path: str, body: Body = None, **fields: Any
     ) -> Entry:
         generation, process_index, start = node.generation, node.process_index, time.monotonic()
-        status, reply = node.send_request(method, path, body, REQUEST_TIMEOUT_S)
+        fields |= {"is_previous_version": True} if node.is_previous_version else {}
+        status, reply, pool_epoch = node.send_request(method, path, body, REQUEST_TIMEOUT_S)
         is_transaction_list = kind == "read" and status == 200
         if is_transaction_list:
+            if "format=handles" in path:
+                reply, fields["handle_count"] = resolve_handle_list(
+                    reply, lambda handle: self.find_transaction((pool_epoch, handle))
+                )
             fields["digest"] = sha256(reply).hexdigest()
         return self.add_entry(
             kind,
@@ -109,12 +145,12 @@ class Cluster:
             **fields,
         )
 
-    def read_block(self, node: Node, block_id: str, **fields: Any) -> Entry:
-        path = f"/v1/blocks/{block_id}/transactions"
+    def read_block(self, node: Node, block_id: str, query: str = "", **fields: Any) -> Entry:
+        path = f"/v1/blocks/{block_id}/transactions{query}"
         return self.record_call("read", node, "GET", path, block_id=block_id, **fields)
 
-    def read_header(self, node: Node, block_id: str) -> None:
-        self.record_call("header", node, "GET", f"/v1/blocks/{block_id}", block_id=block_id)
+    def read_header(self, node: Node, block_id: str, query: str = "") -> None:
+        self.record_call("header", node, "GET", f"/v1/blocks/{block_id}{query}", block_id=block_id)
 
     def read_producers(self, node: Node) -> None:
         self.record_call("producers", node, "GET", "/v1/producers")

@@ -7,6 +7,7 @@ import time
 
 from .cluster import Cluster
 from .decisions import execute_decision
+from .network import list_drop_rules
 from .node import CHAIN_ID, Node
 
 
@@ -32,11 +33,11 @@ def change_directory(cluster: Cluster, node: Node, kind: str) -> None:
             node.run_program("recover", "--data-dir", node.directory)
         elif kind not in ("checkpoint", "kill"):
             replace_event_log(cluster, node, kind)
-        if node.name == "n4" and kind in ("checkpoint", "wipe"):
+        if node.uses_checkpoints and kind in ("checkpoint", "wipe"):
             raise_checkpoint(cluster, node, checkpoint_id)
         keeps_files = kind not in ("wipe", "restore")
         if keeps_files:  # Without peers, the node cannot refetch a block that its start deletes.
-            cluster.firewall.set_rules(node.name, [f"udp dport {node.peer_port} drop"])
+            cluster.router.set_rules(node.name, list_drop_rules(node.name))
         if kind == "reset_read_error" and previous_ids:
             start_with_read_error(node, random.choice(previous_ids))
         cluster.start_node(node, kind)
@@ -49,7 +50,7 @@ def change_directory(cluster: Cluster, node: Node, kind: str) -> None:
                 previous_ids=previous_ids,
                 block_ids=node.list_block_files(),
             )
-            cluster.firewall.set_rules(node.name, [])
+            cluster.router.set_rules(node.name, [])
         for block_id in random.sample(cluster.published_ids, min(12, len(cluster.published_ids))):
             cluster.read_block(node, block_id)
         cluster.read_producers(node)
@@ -58,7 +59,8 @@ def change_directory(cluster: Cluster, node: Node, kind: str) -> None:
 
 def damage_blocks(cluster: Cluster, node: Node) -> None:
     """Deletes, corrupts or truncates up to three files that the archive also has."""
-    candidates = sorted(set(node.list_block_files()) & set(cluster.archive.list_block_files()))
+    archive_ids = {block_id for _, block_id in cluster.archive.deliveries}
+    candidates = sorted(archive_ids.intersection(node.list_block_files()))
     for block_id in random.sample(candidates, min(3, len(candidates))):
         cluster.add_entry("damage", node, block_id=block_id)
         path = node.get_block_path(block_id)

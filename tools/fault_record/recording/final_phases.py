@@ -3,6 +3,7 @@
 import os
 import random
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from local_node import CheckError
 
@@ -27,17 +28,34 @@ def run_final_phases(cluster: Cluster, spare_node: Node) -> None:
         execute_decision(cluster, node, "undo_prune", 1)
     publish_invalid_height(cluster, spare_node)
     record_snapshots(cluster, "undone")
-    cluster.firewall.set_rules("all", ["meta l4proto udp drop"])
+    record_isolated_restarts(cluster)
+    exceed_disk_rate(cluster, cluster.nodes[5])
+
+
+def record_isolated_restarts(cluster: Cluster) -> None:
+    cluster.router.set_rules("all", ["drop"])
     for node in cluster.nodes:
         cluster.restart_node(node, "isolation")
     record_snapshots(cluster, "isolated")
-    cluster.firewall.set_rules("all", [])
-    exceed_disk_rate(cluster, cluster.nodes[5])
+    cluster.router.set_rules("all", [])
+
+
+def list_heights(cluster: Cluster) -> list[int]:
+    return sorted({block["height"] for block in cluster.blocks.values()} - {0})
+
+
+def list_held_blocks(cluster: Cluster, node: Node) -> dict[str, bool]:
+    """Maps each held block's ID to whether it is delivered."""
+    return {
+        block["block_id"]: block["delivered"]
+        for height in list_heights(cluster)
+        for block in node.get_json(f"/v1/blocks?height={height}").get("blocks", [])
+    }
 
 
 def has_converged(cluster: Cluster) -> bool:
     model = build_model(cluster.build_record())
-    held_ids = {node.name: set(node.list_block_files()) for node in cluster.nodes}
+    held_ids = {node.name: set(list_held_blocks(cluster, node)) for node in cluster.nodes}
     return not find_missing_blocks(model, held_ids, time.monotonic())
 
 
@@ -59,18 +77,13 @@ def record_snapshots(cluster: Cluster, phase: str) -> None:
         print(f"phase={phase} is_converged={is_converged} wait_s={time.monotonic() - start:.1f}")
         time.sleep(2)
         poll_until(lambda: all(map(is_idle, cluster.nodes)), timeout_s=20, interval_s=1)
-    for node in cluster.nodes:
-        record_snapshot(cluster, node, phase)
+    with ThreadPoolExecutor(len(cluster.nodes)) as executor:
+        list(executor.map(lambda node: record_snapshot(cluster, node, phase), cluster.nodes))
 
 
 def record_snapshot(cluster: Cluster, node: Node, phase: str) -> None:
-    heights = sorted({block["height"] for block in cluster.blocks.values()} - {0})
-    listing = {
-        block["block_id"]: block["delivered"]
-        for height in heights
-        for block in node.get_json(f"/v1/blocks?height={height}").get("blocks", [])
-    }
-    from_height, events = random.choice(heights), node.read_events()
+    listing = list_held_blocks(cluster, node)
+    from_height, events = random.choice(list_heights(cluster)), node.read_events()
     for event in events:
         cluster.add_entry("event", node, reader=phase, **event)
     filtered_events = node.read_events(f"?from_height={from_height}")
@@ -84,6 +97,7 @@ def record_snapshot(cluster: Cluster, node: Node, phase: str) -> None:
         phase=phase,
         listing=listing,
         files=node.list_block_files(),
+        unrecorded_file_count=node.read_unrecorded_file_count(),
         events=events,
         from_height=from_height,
         filtered_events=filtered_events,
@@ -107,7 +121,7 @@ def publish_invalid_height(cluster: Cluster, spare_node: Node) -> None:
         cluster.blocks[block_id]["is_external"] = True
         path = f"/v1/blocks?{get_signed_query(cluster.blocks[block_id])}"
         spare_node.send_request("POST", path, cluster.bodies[block_id])
-    status, _ = spare_node.send_request("POST", "/v1/peers", {"address": archive.address})
+    status = spare_node.send_request("POST", "/v1/peers", {"address": archive.address}).status
     if status != 200:
         raise CheckError(f"POST /v1/peers on {spare_node.name} returned status={status}")
     poll_until(lambda: all(map(archive.get_block, block_ids[1:])), timeout_s=20, interval_s=0.2)

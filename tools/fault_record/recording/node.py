@@ -2,26 +2,39 @@
 
 import contextlib
 import http.client
+import itertools
 import json
+import re
 import subprocess
 import threading
 import time
+from collections import defaultdict
 from collections.abc import Callable, Iterator
 from hashlib import sha256
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 from nacl.signing import SigningKey
 
 from local_node import CheckError
 
+from .network import Host
+
 CHAIN = "fault-record"
 CHAIN_ID = sha256(CHAIN.encode()).hexdigest()
-# The network namespace is private, so every port is free.
-FIRST_PORT = 22000
+# Each node has its own network namespace.
+PEER_PORT = 7340
+API_PORT = 7341
 
 JsonObject = dict[str, Any]
-Body = bytes | JsonObject | None
+# A list has the pieces of a large body.
+Body = bytes | list[bytes] | JsonObject | None
+
+
+class Response(NamedTuple):
+    status: int
+    body: bytes
+    pool_epoch: str
 
 
 def poll_until(condition: Callable[[], object], timeout_s: float, interval_s: float = 0.05) -> bool:
@@ -49,27 +62,33 @@ def iterate_events(response: http.client.HTTPResponse) -> Iterator[JsonObject]:
 class Node:
     process: subprocess.Popen[bytes]
 
-    def __init__(self, program: Path, parent_directory: Path, index: int) -> None:
+    def __init__(self, program: Path, parent_directory: Path, name: str, host: Host) -> None:
         self.program = program
-        self.name = f"n{index}"
+        self.name = name
+        self.host = host
         self.directory = parent_directory / self.name
         self.log_path = self.directory.with_suffix(".log")
         self.backup_directory = self.directory.with_suffix(".backup")
         self._key_path = self.directory.with_suffix(".key")
-        self.peer_port = self._api_port = FIRST_PORT + index
         node_id = self.run_program("init", "--data-dir", self.directory)
-        self.address = f"{node_id}@127.0.0.1:{self.peer_port}"
+        self.address = f"{node_id}@{host.public_ip}:{PEER_PORT}"
         self.producer_key = self.run_program("keygen", "--output", self._key_path)
         self._signing_key = SigningKey(bytes.fromhex(self._key_path.read_text().strip()))
         self._token = (self.directory / "api.token").read_text().strip()
         self._process_lock = threading.Lock()
         self._is_closed = False
+        self._log_offset = 0
         self.options: list[str] = []
         self.stream_key = ""
         self.retain_count: int | None = None
         self.generation = 0
         self.process_index = 0
         self.is_paused = False
+        self.is_previous_version = False
+        self.uses_checkpoints = False
+        self.handle_counters: dict[str, Iterator[int]] = defaultdict(lambda: itertools.count(1))
+        # Each item is (generation, block_id).
+        self.deliveries: list[tuple[int, str]] = []
         self.checkpoint_id: str | None = None
         self.draft_ids: list[str] = []
         self.rejected_ids: set[str] = set()
@@ -87,21 +106,23 @@ class Node:
 
     def get_run_command(self, peer_port: int, api_port: int) -> list[str]:
         command = [str(self.program), "run", "--data-dir", str(self.directory), "--chain", CHAIN]
-        command += ["--no-discovery", "--listen", f"127.0.0.1:{peer_port}"]
-        return [*command, "--api-listen", f"127.0.0.1:{api_port}"]
+        command += ["--listen", f"0.0.0.0:{peer_port}"]
+        return [*command, "--api-listen", f"{self.host.api_ip}:{api_port}"]
 
     def start_process(self, *command_prefix: str) -> bool:
         """Waits for the API, and returns whether the process is running."""
-        command = [*command_prefix, *self.get_run_command(self.peer_port, self._api_port)]
+        command = [*self.host.command_prefix, *command_prefix]
+        command += self.get_run_command(PEER_PORT, API_PORT)
         command += ["--producer-key", str(self._key_path), *self.options]
         with self._process_lock:
             if self._is_closed:
                 raise CheckError(f"{self.name} cannot start, because the run has ended")
             self.process_index += 1
             with self.log_path.open("ab") as log:
+                self._log_offset = log.tell()
                 self.process = subprocess.Popen(command, stdout=log, stderr=log)
         poll_until(
-            lambda: self.has_exited() or self.send_request("GET", "/livez")[0] == 200,
+            lambda: self.has_exited() or self.send_request("GET", "/livez").status == 200,
             timeout_s=60,
             interval_s=0.005,
         )
@@ -132,7 +153,9 @@ class Node:
         headers = {"Authorization": f"Bearer {self._token}", "Connection": "close"}
         if last_event_id:
             headers["Last-Event-ID"] = last_event_id
-        connection = http.client.HTTPConnection("127.0.0.1", self._api_port, timeout=timeout_s)
+        if isinstance(body, list):
+            headers["Content-Length"] = str(sum(map(len, body)))
+        connection = http.client.HTTPConnection(self.host.api_ip, API_PORT, timeout=timeout_s)
         connection.request(
             method, path, json.dumps(body) if isinstance(body, dict) else body, headers
         )
@@ -140,17 +163,18 @@ class Node:
 
     def send_request(
         self, method: str, path: str, body: Body = None, timeout_s: float = 120
-    ) -> tuple[int, bytes]:
-        """Returns (status, body). The status is 0 if no complete response arrived."""
+    ) -> Response:
+        """The status is 0 if no complete response arrived."""
         try:
             with self.open_response(method, path, body, timeout_s) as response:
-                return response.status, response.read()
+                pool_epoch = response.getheader("Blockrelay-Pool-Epoch", "")
+                return Response(response.status, response.read(), pool_epoch)
         except (OSError, http.client.HTTPException):
-            return 0, b""
+            return Response(0, b"", "")
 
     def get_json(self, path: str) -> JsonObject:
         """Returns an empty object unless the status is 200."""
-        status, body = self.send_request("GET", path)
+        status, body, _ = self.send_request("GET", path)
         reply: JsonObject = json.loads(body) if status == 200 else {}
         return reply
 
@@ -175,6 +199,12 @@ class Node:
 
     def list_block_files(self) -> list[str]:
         return sorted(path.stem for path in self.directory.glob("blocks/*.block"))
+
+    def read_unrecorded_file_count(self) -> int:
+        """Returns the number of files without a record that the process reported at its start."""
+        log = self.log_path.read_bytes()[self._log_offset :]
+        match = re.search(rb"that the commit log lacks file_count=(\d+)", log)
+        return int(match[1]) if match else 0
 
     def read_log_lines(self) -> list[str]:
         return self.log_path.read_text(errors="replace").splitlines()

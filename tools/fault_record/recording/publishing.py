@@ -7,15 +7,24 @@ import time
 from hashlib import sha256
 
 from blockrelay_client import encode_transaction_list
-from history_checker.block_format import HEADER_LAYOUT, SIGNATURE_DOMAIN, compute_commitment
+from history_checker.block_format import (
+    HEADER_LAYOUT,
+    SIGNATURE_DOMAIN,
+    Commitment,
+    compute_commitment,
+)
 
-from ..record import Block, Entry
+from ..record import HANDLE_ERRORS, Block, Entry, get_error_code
 from .cluster import Cluster
-from .node import CHAIN_ID, Node
+from .handles import encode_handle_list, encode_handles, encode_pool_entries
+from .node import CHAIN_ID, Body, Node
 
 DRAFT_SIGNATURE_DOMAIN = b"blockrelay/draft/v1"
 # How a block's transactions relate to its draft's. A repetition raises the probability.
 DRAFT_MODES = ["none"] * 4 + ["extended", "extended", "reordered", "truncated", "abandoned"]
+
+# (pool_epoch, the handle of each transaction)
+PoolHandles = tuple[str, dict[bytes, int]]
 
 
 def create_block(
@@ -26,9 +35,24 @@ def create_block(
     transactions: list[bytes],
     height: int | None = None,
 ) -> str:
-    height = height or cluster.chain.get_height(parent_id) + 1
-    extra, body = random.randbytes(12), encode_transaction_list(transactions)
-    commitment = compute_commitment(body)
+    body = encode_transaction_list(transactions)
+    commitment, digest = compute_commitment(body), sha256(body).hexdigest()
+    block_id = create_header(cluster, signer, stream_key, parent_id, commitment, digest, height)
+    cluster.bodies[block_id] = body
+    return block_id
+
+
+def create_header(
+    cluster: Cluster,
+    signer: Node,
+    stream_key: str,
+    parent_id: str,
+    commitment: Commitment,
+    digest: str,
+    height: int | None = None,
+) -> str:
+    """digest is the SHA-256 of the transaction list. Returns the block's ID."""
+    height, extra = height or cluster.chain.get_height(parent_id) + 1, random.randbytes(12)
     header = HEADER_LAYOUT.pack(
         1,
         bytes.fromhex(CHAIN_ID),
@@ -43,11 +67,10 @@ def create_block(
     )
     header += extra
     block_id = sha256(header).hexdigest()
-    cluster.bodies[block_id] = body
     cluster.blocks[block_id] = dict(
         height=height,
         parent_id=parent_id,
-        digest=sha256(body).hexdigest(),
+        digest=digest,
         header=header.hex(),
         extra=extra.hex(),
         signature=signer.sign_message(SIGNATURE_DOMAIN + bytes.fromhex(block_id)),
@@ -67,10 +90,14 @@ def publish_block(
     node: Node,
     block_id: str,
     is_signed: bool = True,
-    draft_query: str = "",
-    body: bytes | None = None,
+    list_query: str = "",
+    body: Body = None,
+    **fields: object,
 ) -> Entry:
-    """Unless is_signed, node builds and signs the same header."""
+    """Unless is_signed, node builds and signs the same header.
+
+    list_query names the draft or the handles that body refers to.
+    """
     block = cluster.blocks[block_id]
     unsigned_query = f"parent={block['parent_id']}&extra={block['extra']}"
     query = get_signed_query(block) if is_signed else unsigned_query
@@ -78,11 +105,12 @@ def publish_block(
         "publish",
         node,
         "POST",
-        f"/v1/blocks?{query}{draft_query}",
+        f"/v1/blocks?{query}{list_query}",
         cluster.bodies[block_id] if body is None else body,
         block_id=block_id,
         is_signed=is_signed,
-        has_draft=bool(draft_query),
+        has_draft="draft=" in list_query,
+        **fields,
     )
 
 
@@ -147,14 +175,56 @@ def generate_transactions(has_large_blocks: bool) -> list[bytes]:
     return transactions + random.choice(suffixes)
 
 
-def fill_pools(cluster: Cluster, transactions: list[bytes]) -> None:
-    for node in cluster.nodes:
-        if not node.is_paused:
-            hit_rate = random.choice([0, 0.5, 0.95, 0.95, 1])
-            subset = [transaction for transaction in transactions if random.random() < hit_rate]
-            node.send_request(
-                "POST", "/v1/transactions", encode_transaction_list(subset), timeout_s=2
-            )
+def add_to_pool(cluster: Cluster, node: Node, transactions: list[bytes]) -> PoolHandles | None:
+    """Usually adds handles, which restart at 1 in each pool_epoch."""
+    hit_rate = random.choice([0, 0.5, 0.95, 0.95, 1])
+    subset = [transaction for transaction in transactions if random.random() < hit_rate]
+    if random.random() < 0.3:
+        node.send_request("POST", "/v1/transactions", encode_transaction_list(subset), timeout_s=2)
+        return None
+    if not (pool_epoch := node.get_status().get("pool_epoch")):
+        return None
+    # Another block may have the short transactions too, and would replace their handles.
+    counter = node.handle_counters[pool_epoch]
+    handles = {transaction: next(counter) for transaction in subset if len(transaction) > 1}
+    for transaction, handle in handles.items():
+        cluster.transactions_by_handle[pool_epoch, handle] = transaction
+    path = f"/v1/transactions?format=handles&pool_epoch={pool_epoch}"
+    body = encode_pool_entries(handles.values(), handles)
+    entry = cluster.record_call("pool", node, "POST", path, body, pool_epoch=pool_epoch)
+    return (pool_epoch, handles) if entry["status"] == 200 else None
+
+
+def publish_handles(
+    cluster: Cluster,
+    node: Node,
+    block_id: str,
+    is_signed: bool,
+    draft_query: str,
+    transactions: list[bytes],
+    pool_handles: PoolHandles,
+) -> Entry:
+    """Sometimes removes some of the handles first."""
+    pool_epoch, handles = pool_handles
+    query = f"format=handles&pool_epoch={pool_epoch}"
+    listed_handles = [handles.get(transaction, 0) for transaction in transactions]
+    removed_handles: list[int] | None = []
+    if random.random() < 0.15:
+        selection = sorted({handle for handle in listed_handles[::7] if handle})
+        path = f"/v1/transactions/remove?{query}"
+        entry = cluster.record_call("pool", node, "POST", path, encode_handles(selection))
+        removed_handles = selection if entry["status"] == 200 else None
+    remainder = [transaction for transaction in transactions if transaction not in handles]
+    return publish_block(
+        cluster,
+        node,
+        block_id,
+        is_signed,
+        f"{draft_query}&{query}",
+        encode_handle_list(listed_handles, remainder),
+        pool_epoch=pool_epoch,
+        removed_handles=removed_handles,
+    )
 
 
 def choose_parent(cluster: Cluster, node: Node) -> str:
@@ -166,9 +236,17 @@ def choose_parent(cluster: Cluster, node: Node) -> str:
     return cluster.find_best_block()
 
 
+def may_repeat_publish(entry: Entry) -> bool:
+    return entry["status"] in (0, 404, 500, 503) or get_error_code(entry) in HANDLE_ERRORS
+
+
 def publish_random_block(cluster: Cluster, node: Node, tip_height: int) -> None:
     transactions = generate_transactions(cluster.settings.has_large_blocks)
-    fill_pools(cluster, transactions)
+    handles_by_node = {
+        other: add_to_pool(cluster, other, transactions)
+        for other in cluster.nodes
+        if not other.is_paused
+    }
     signer = random.choice(cluster.nodes) if random.random() < 0.3 else node
     is_signed = signer is not node
     stream_key = random.choice([node, node, signer]).stream_key if is_signed else node.producer_key
@@ -186,9 +264,13 @@ def publish_random_block(cluster: Cluster, node: Node, tip_height: int) -> None:
         elif mode == "abandoned" and draft_id:
             abandon_draft(cluster, node, draft_id)
     block_id = create_block(cluster, signer, stream_key, choose_parent(cluster, node), transactions)
-    body = encode_transaction_list(transactions[prefix_count:])
-    statuses = [publish_block(cluster, node, block_id, is_signed, draft_query, body)["status"]]
-    if statuses[0] in (0, 404, 500, 503) or random.random() < 0.2:
+    arguments, remainder = (node, block_id, is_signed, draft_query), transactions[prefix_count:]
+    if pool_handles := handles_by_node.get(node):
+        entry = publish_handles(cluster, *arguments, remainder, pool_handles)
+    else:
+        entry = publish_block(cluster, *arguments, encode_transaction_list(remainder))
+    statuses = [entry["status"]]
+    if may_repeat_publish(entry) or random.random() < 0.2:
         statuses.append(publish_block(cluster, node, block_id, is_signed)["status"])
     if 200 in statuses or 201 in statuses:
         cluster.published_ids.append(block_id)

@@ -75,8 +75,7 @@ def fail_system_calls(cluster: Cluster, node: Node, kind: str, duration_s: float
         if kind == "sync_error" and is_attached and not schedule:
             probe_failed_disk(cluster, node)
             cluster.add_entry("failing_syncs", node, start=start)
-    # Without a later save, only a start repeats a failed rename.
-    if random.random() < 0.5 or (kind == "rename_error" and cluster.load_stopped.is_set()):
+    if random.random() < 0.5:
         change_directory(cluster, node, "kill")
 
 

@@ -1,7 +1,7 @@
 """Rules for reading and publishing blocks."""
 
 from ..model import Model, State
-from ..record import RESOURCE_FAULTS, Entry, get_error_code
+from ..record import HANDLE_ERRORS, RESOURCE_FAULTS, Entry, get_error_code
 
 # A started node waits at least this long for a configured peer before it ends its catch-up.
 MIN_CATCH_UP_TIMEOUT_S = 9
@@ -31,12 +31,31 @@ def check_reads(model: Model) -> None:
             model.check_rule("held block is absent", status == 200, entry)
         if start := starts.get((entry["node"], entry["process_index"])):
             check_catch_up(model, entry, start["start"])
+    for entry in model.entries_by_kind["listing"]:
+        if entry["status"] == 200 and entry["generation"] is not None:
+            check_height_listing(model, entry)
+
+
+def check_height_listing(model: Model, entry: Entry) -> None:
+    """entry lists the height of its block_id."""
+    block_id, reply = entry["block_id"], entry["reply"]
+    held_ids = {block["block_id"] for block in reply["blocks"]}
+    pending_ids = set(reply.get("pending_ids", []))
+    is_correct = held_ids.isdisjoint(pending_ids) and all(
+        model.blocks.get(other_id, {}).get("height") == model.chain.get_height(block_id)
+        for other_id in held_ids | pending_ids
+    )
+    model.check_rule("height lists a wrong block", is_correct, entry)
+    if model.must_be_held(entry, block_id) and not model.was_damaged(entry, block_id):
+        model.check_rule("height omits a held block", block_id in held_ids, entry)
 
 
 def check_contents(model: Model, entry: Entry) -> None:
     block = model.blocks[entry["block_id"]]
     if entry["kind"] == "read":
-        model.check_rule("served transactions are wrong", entry["digest"] == block["digest"], entry)
+        is_correct = entry["digest"] == entry.get("range_digest", block["digest"])
+        subject = "handles" if entry.get("handle_count") else "transactions"
+        model.check_rule(f"served {subject} are wrong", is_correct, entry)
     else:
         is_correct = all(entry["reply"][key] == block[key] for key in ("header", "signature"))
         model.check_rule("served header is wrong", is_correct, entry)
@@ -115,8 +134,10 @@ def check_catch_up(model: Model, entry: Entry, start_time: float) -> None:
     if (
         entry["end"] < start_time + MIN_CATCH_UP_TIMEOUT_S
         and "n0" in model.peers[entry["node"]]
+        and not model.record.get("has_discovery")
         and not model.list_faults({**entry, "start": start_time}) & RESOURCE_FAULTS
         and any(end < start_time for _, end in model.held_intervals["n0", 0, block_id])
+        and model.get_generation("n0", entry["end"]) == 0
         and all(
             model.must_accept(block_id, state) for state in model.list_states(entry, start_time)
         )
@@ -132,6 +153,8 @@ def check_publishes(model: Model) -> None:
     }
     for entry in model.entries_by_kind["publish"]:
         if entry["generation"] is None or not 0 < entry["status"] < 500:
+            continue
+        if get_error_code(entry) in HANDLE_ERRORS:
             continue
         if entry["status"] >= 400:
             check_refused_publish(model, entry)

@@ -40,8 +40,9 @@ def check_requests(model: Model) -> None:
             "request has no response for 90 s", entry["end"] - entry["start"] < 89, entry
         )
     responses = [entry for entry in requests if entry["status"]]
-    check_schemas(model, responses)
+    check_schemas(model, [entry for entry in responses if "is_previous_version" not in entry])
     check_restarts(model, responses)
+    check_handles(model, responses)
     for entry in responses:
         check_failure(model, entry)
         check_reply(model, entry)
@@ -77,6 +78,25 @@ def check_restarts(model: Model, responses: list[Entry]) -> None:
         if "pool_epoch" in reply:
             first_index = epoch_processes.setdefault(reply["pool_epoch"], process_index)
             model.check_rule("pool_epoch survives a restart", first_index == process_index, entry)
+
+
+def check_handles(model: Model, responses: list[Entry]) -> None:
+    """Applies to the requests that name a pool_epoch."""
+    epoch_processes = {
+        entry["reply"]["pool_epoch"]: entry["process_index"]
+        for entry in responses
+        if "pool_epoch" in entry["reply"] and entry["process_index"] is not None
+    }
+    for entry in responses:
+        code, is_success = get_error_code(entry), entry["status"] < 300
+        process_index = epoch_processes.get(entry.get("pool_epoch"))
+        if process_index and entry["process_index"] and (is_success or code == "stale_pool_epoch"):
+            is_current = process_index == entry["process_index"]
+            model.check_rule("response contradicts the pool_epoch", is_current == is_success, entry)
+        if entry.get("removed_handles") is not None and (is_success or code == "unknown_handle"):
+            unknown_handles = [] if is_success else entry["reply"]["error"]["handles"]
+            is_correct = set(map(int, unknown_handles)) == set(entry["removed_handles"])
+            model.check_rule("unknown handles differ from the removed ones", is_correct, entry)
 
 
 def check_failure(model: Model, entry: Entry) -> None:

@@ -58,7 +58,7 @@ def check_snapshots(model: Model) -> None:
             check_node(model, entry)
             check_listing(model, entry)
             if phase == "isolated":
-                check_restart(model, entry, phases["undone"][name])
+                check_restart(model, entry, (phases.get("undone") or phases["healed"])[name])
             else:
                 check_connections(model, entry, snapshots)
 
@@ -70,7 +70,13 @@ def get_label(entry: Entry) -> tuple[str, str]:
 def check_node(model: Model, entry: Entry) -> None:
     listing, reply, label = entry["listing"], entry["reply"], get_label(entry)
     differing_ids, held_count = set(entry["files"]) ^ set(listing), reply["held_block_count"]
-    is_equal = not differing_ids and held_count == len(listing)
+    # An interrupted save leaves a file without a record, which the next start must report.
+    is_equal = (
+        held_count == len(listing)
+        and differing_ids.isdisjoint(listing)
+        and len(differing_ids) <= entry["unrecorded_file_count"]
+        and not any(model.must_be_held(entry, block_id) for block_id in differing_ids)
+    )
     model.check_rule(
         "files differ from the index", is_equal, label, differing_ids, held_count, len(listing)
     )
@@ -130,8 +136,9 @@ def check_restart(model: Model, entry: Entry, previous: Entry) -> None:
 
 def check_connections(model: Model, entry: Entry, snapshots: dict[str, Entry]) -> None:
     reply, peers, label = entry["reply"], model.peers[entry["node"]], get_label(entry)
+    min_peer_count = 1 if model.record.get("has_discovery") else len(peers)
     model.check_rule(
-        "configured peer is not connected", reply["peer_count"] >= len(peers), label, reply
+        "configured peer is not connected", reply["peer_count"] >= min_peer_count, label, reply
     )
     tip_ids = [snapshots[peer]["reply"]["tip_id"] for peer in peers if peer in snapshots]
     if all(entry["listing"].get(tip_id) for tip_id in tip_ids):
