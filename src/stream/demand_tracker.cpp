@@ -79,11 +79,15 @@ double DemandTracker::estimate_need_fraction() const {
          correct_prior_by_sample(segment_fraction ? segment_fraction : previous_need_fraction_);
 }
 
+bool DemandTracker::is_small_in_backlog() const {
+  return state_.precedence.has_successor && state_.geometry.row_counts.body < kMinSampledRowCount;
+}
+
 double DemandTracker::correct_prior_by_sample(std::optional<double> prior_fraction) const {
   if (!demand_.sampled_miss_fraction) {
     // Without a history or a sample, any miss rate is possible.
-    return prior_fraction.value_or(
-        state_.announcement.sample_hash == Hash{} ? 1 : kNominalNeedFraction);
+    const bool is_sampled = state_.announcement.sample_hash != Hash{};
+    return prior_fraction.value_or(is_sampled || is_small_in_backlog() ? kNominalNeedFraction : 1);
   }
   // The prior is more precise than the sample, unless the sample contradicts it.
   const double sampled = *demand_.sampled_miss_fraction;
@@ -105,8 +109,9 @@ void DemandTracker::update_expected_counts() {
                               ? 0
                               : state_.geometry.stripe_count * to_seconds(kMinTickInterval) /
                                     to_seconds(state_.position_interval) / kNeedEstimateFactor;
-  estimated_need_ = std::min<double>(
-      rows.body, std::max(min_need, need_fraction * rows.body + deviation + kMaxStripeCount));
+  const double margin = deviation + (is_small_in_backlog() ? 0 : kMaxStripeCount);
+  estimated_need_ =
+      std::min<double>(rows.body, std::max(min_need, need_fraction * rows.body + margin));
   state_.update_surplus_factor(rows.manifest + kNeedEstimateFactor * estimated_need_);
   estimated_need_ = std::min<double>(rows.body, state_.surplus_factor * estimated_need_);
 

@@ -66,6 +66,9 @@ class DemandTracker {
   /// Returns the positions per stripe that carry symbol_count symbols of object.
   std::uint32_t count_positions(StreamObject object, double symbol_count) const;
   double estimate_need_fraction() const;
+  /// Returns true if the estimate gets no margin. That would be most of the stream, whereas the
+  /// round trip of a higher limit overlaps the producer's next streams.
+  bool is_small_in_backlog() const;
   double correct_prior_by_sample(std::optional<double> prior_fraction) const;
   void update_expected_counts();
   void set_manifest_limits();
