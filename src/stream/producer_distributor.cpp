@@ -134,8 +134,13 @@ class ProducerDistributor final : public Distributor {
         add_root(now, index);
         continue;
       }
-      if (2 * stripe.confirmed_count > reference_count_ || state_.are_most_peers_complete())
-        continue;
+      const bool is_confirmed = 2 * stripe.confirmed_count > reference_count_;
+      // The root was only slow. Avoiding it would overload the others, which then time out too.
+      if (is_confirmed && count_roots(index) == 1) {
+        root->failed_stripes &= ~(1U << index);
+        if (root->failed_stripes == 0) root->timeout_time = kDistantPast;
+      }
+      if (is_confirmed || state_.are_most_peers_complete()) continue;
       const bool is_stalled = is_overdue && now > stripe.stall_deadline;
       const bool is_absent = stripe.max_count == 0;
       if (!has_stripe(root->failed_stripes, index) &&
@@ -248,8 +253,10 @@ class ProducerDistributor final : public Distributor {
 
   bool is_stalled(TimePoint now, std::uint32_t index) const {
     const Stripe& stripe = stripes_[index];
+    // Once other stripes are confirmed, the wait for a preceding stream is no cause of a stall.
+    const Duration timeout = reference_count_ > 0 ? kDataTimeout : get_confirmation_timeout();
     const TimePoint deadline =
-        std::max(stripe.stall_deadline, state_.get_waiting_end_time() + get_confirmation_timeout());
+        std::max(stripe.stall_deadline, state_.get_waiting_end_time() + timeout);
     return now > deadline + (state_.precedence.has_successor ? kBacklogStallMargin : 0ms) &&
            2 * stripe.confirmed_count <= reference_count_ && !state_.are_most_peers_complete();
   }

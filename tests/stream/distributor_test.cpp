@@ -202,6 +202,29 @@ TEST_F(ProducerDistributorTest, ARootHasLongerToConfirmWhileAnotherBlockWaits) {
   }
 }
 
+TEST_F(ProducerDistributorTest, AStreamThatHasWaitedDetectsAStalledRootAsSoonAsAnother) {
+  state.precedence.turn_time = now += 1s;
+  for (LinkId link_id = 0; link_id < 8; ++link_id) report_held_count(link_id, 0xfffe, 50);
+  plan_flow(0, 0);
+  now += kDataTimeout + 1ms;
+  plan_flow(0, 0);
+  EXPECT_EQ(get_link(0).failed_stripes, 1);
+}
+
+TEST_F(ProducerDistributorTest, ASegmentsRootIsNoLongerAvoidedOnceItsStripeIsConfirmed) {
+  state.segment = {{}, nullptr, now, now};
+  state.expected_position_counts = {100, 0};
+  for (LinkId link_id = 0; link_id < 8; ++link_id) report_held_count(link_id, 0xfffe, 100);
+  plan_flow(0, 0);
+  now += kWithholdingTimeout + 1ms;
+  plan_flow(0, 0);
+  ASSERT_EQ(get_link(0).timeout_time, now);
+  for (LinkId link_id = 0; link_id < 8; ++link_id) report_held_count(link_id, 1, 100);
+  plan_flow(0, 0);
+  EXPECT_EQ(get_link(0).timeout_time, kDistantPast);
+  EXPECT_EQ(get_link(0).failed_stripes, 0);
+}
+
 TEST_F(ProducerDistributorTest, OnlyAMajorityOfRootsExtendsTheManifestDuringTheTransfer) {
   for (const LinkId link_id : {0, 1, 2, 3}) subscribe_to_stripes(link_id, 0xffff);
   EXPECT_LE(plan_flow(0, 0).positions.end, 1.2 * state.expected_position_counts.manifest);
