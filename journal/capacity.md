@@ -123,8 +123,8 @@ All these runs have 48 nodes and no faults. Before the change, 145 MB/s had wors
 
 ## What stands in the way
 
-- **128 MB/s is not always sustained.** With seed 936, [no series starts](bug-chain-below-series-threshold.md). Its first 67 blocks are identical without the exemption above.
-- **A false timeout of a root** still lasts 4 s, because only a symbol from that peer ends it, and a producer receives none. The segments of one list are still charged to their roots.
+- **128 MB/s was not always sustained.** With seed 936, no series started, until [a late stream also started one](series-start.md).
+- **A false timeout of a root** lasted 4 s, and is [now revoked](series-start.md). The segments of one list are still charged to their roots.
 - **A later competitor** takes 4,945 beside a first block of 3,028 (`capacity-faults.toml`, 250 nodes, seed 914), because it requests nothing until that block has arrived.
 - **Uneven misses** of a segmented block still all come from the producer.
 - **The producer** needs 2.0 s for the first copy, and the last segment 0.6 s more on 2,000 nodes. Uplinks reach 90% only after a second.

@@ -1,4 +1,4 @@
-"""Simulated conditions under which every block arrives, but too late."""
+"""Simulated conditions under which every block arrives, but may be too late."""
 
 import json
 import subprocess
@@ -8,10 +8,11 @@ import pytest
 from node_process import BIN_DIRECTORY, REPOSITORY
 
 
-def simulate_scenario(name, output_directory):
+def simulate_scenario(name, output_directory, *overrides, directory="known-issues"):
     """Raises an error other than AssertionError unless promises 1 to 4 hold."""
     command = [BIN_DIRECTORY / "blockrelay-testnet", "simulate", "--output-dir", output_directory]
-    command += [REPOSITORY / f"scenarios/known-issues/{name}.toml", "--fidelity=modelled"]
+    command += [REPOSITORY / f"scenarios/{directory}/{name}.toml", "--fidelity=modelled"]
+    command += [f"--set={override}" for override in overrides]
     result = subprocess.run([*command, "--observation-timeout-s=300"], timeout=600)
     # Status 3 means that only promise 5 was missed.
     if result.returncode != 3:
@@ -34,10 +35,21 @@ def test_peers_of_a_slow_sole_holder_recover_at_a_third_of_its_rate(tmp_path):
     assert fault["catch_up_rate_percent"] >= 33
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no series starts at this load")
 def test_chain_below_the_series_threshold_builds_no_backlog(tmp_path):
-    blocks = simulate_scenario("chain-below-series-threshold", tmp_path)["blocks"]
+    blocks = simulate_scenario("dense-chain", tmp_path, directory="overload")["blocks"]
     assert max(block["t95_ms"] for block in blocks) <= 3000
+
+
+def test_chain_beside_withholding_nodes_drains_its_backlog(tmp_path):
+    overrides = ["workload.block_interval_s=0.5", "workload.block_count=20"]
+    overrides += ["fault.0.kind=withhold", "fault.0.node_percent=20", "fault.0.block=3"]
+    blocks = simulate_scenario("dense-chain", tmp_path, *overrides, directory="overload")["blocks"]
+    assert max(block["t95_ms"] for block in blocks[-3:]) <= 2000
+
+
+def test_burst_of_small_blocks_requests_no_whole_bodies(tmp_path):
+    last_block = simulate_scenario("burst-of-small-blocks", tmp_path)["blocks"][-1]
+    assert last_block["t95_ms"] <= 11 * last_block["limit_ms"]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="every stream has a fixed cost")

@@ -1,0 +1,47 @@
+# When a chain becomes a series
+
+Figures are t95 in ms with modelled nodes. Unless stated, they are from `scenarios/overload/dense-chain.toml`: 48 nodes, one producer, and 32 MB blocks that need 163 ms of its uplink.
+
+## Problem
+
+`BlockSeries` started a series only if the nominal need exceeded 65% of a typical uplink. At 58%, the producer sent 1.5 times the need, its uplink was full, and t95 rose to 5.1 s within 70 blocks.
+Faults lowered that threshold much further. With a fifth of the nodes withholding, t95 rose to 35 s at 43% load, and to 11 s at 27%.
+
+## Options for the start
+
+| Option | Judgement |
+| --- | --- |
+| A threshold of 50% | It adds 0.3 s to every block of a chain that would have kept up, and does nothing under faults. Not built. |
+| Count the bytes that the producer really sends | It fills an idle uplink with further roots, so that count is high at any load. It also misses a backlog at the relays. Not built. |
+| A late stream fills the leaky bucket, above 50% load | The worst block took 1,486. The series ended after 28 blocks, and the withholding still reached 35 s. |
+| **A late stream starts a series of 30 s, at any load at which the blocks overlap** | 1,265. With the withholding at 43%, 5,627. |
+
+A stream is late if most of the producer's peers lack it 600 ms after its nominal duration, which is about what a member of a series takes. At 49% load the single streams settle at 870, and no series starts.
+
+## Each change alone
+
+A fifth of the nodes withhold from the fourth or sixth block on. In seed 936, they include three of the producer's eight peers.
+
+| Change | Case | Without: median; worst | With |
+| --- | --- | --- | --- |
+| A stream that has waited detects a stalled root 150 ms after the other stripes' confirmation, instead of 650 ms after its turn | No series, 27% load, 20 blocks | 2,578; 8,180 and rising | 2,014; 3,448 and falling |
+| | 33% load, seeds 11 to 14: worst | 1,223, 2,117, 3,637, 4,566 | 1,338, 2,283, 3,132, 3,831 |
+| | Eight producers in turn, seeds 936 and 11 to 14: worst | 994, 710, 737, 1,080, 858 | **1,576**, 707, 736, 1,048, **1,114** |
+| A segment's root is no longer avoided once its stripe is confirmed | 27% load: the worst of the last five blocks, of 35 | 1,226, without the first change | 769 |
+| | 43% load, three seeds; `capacity.toml` on 100 nodes | | Within 3%; identical |
+| A late stream starts a series after two overlapping blocks instead of five | 33% load, seeds 13, 14 and 936 | 1,577; 3,132 and 3,273; 3,831 and 1,575; 3,225 | 1,081; 2,527 and 1,205; 2,813 and 866; 2,396 |
+
+The first change came from a trace. The withholding roots were complete early, so most peers were complete before the timeout, and no root was ever charged. The trees kept them, and each block cost the producer four times its need.
+
+We had guessed that an old stream's further roots displace the next block. Ending them as soon as a later stream starts gave 8,180 instead of 8,604 at the 20th block, and 2,976 instead of 5,138 without faults. With the series it was worse, 5,749 against 3,935, and was dropped.
+
+## Small blocks
+
+A burst of 25 blocks of 47 kB through 2.7 Mbit/s (`known-issues/burst-of-small-blocks.toml`) took 7,425. Such a block has no sample, and the burst leaves no time for a history, so each node requested the whole body. Its estimate also had a margin of 16 symbols.
+Without both in a backlog, the last block takes 3,841, against a limit of 456.
+
+## What stands in the way
+
+- **Small blocks** still cost two symbols and two descriptors per stripe, and nine stripes, where six symbols would do.
+- **Withholding roots are tried again after 4 s.** With three of eight, at 43% load, t95 stays between 3 and 4 s.
+- **Producers that take turns** form no series. Each waits for its parent, so they cause no backlog in the network, but at 0.35 s per block their chain falls behind its schedule.
