@@ -35,6 +35,19 @@ The first change came from a trace. The withholding roots were complete early, s
 
 We had guessed that an old stream's further roots displace the next block. Ending them as soon as a later stream starts gave 8,180 instead of 8,604 at the 20th block, and 2,976 instead of 5,138 without faults. With the series it was worse, 5,749 against 3,935, and was dropped.
 
+## Uneven misses
+
+The producer sends the positions beyond the typical need only when nothing else is left, which in a series is never. The other members' symbols counted as progress, so the needier nodes did not fetch either, and delivered nothing until the series ended.
+
+| Worst block | Misses of 0 to 10%, 24 blocks | 22 to 30% on 50 Mbit/s, overloaded, 16 blocks: the first member; the worst |
+| --- | --- | --- |
+| Before | 2,811 | 5,752; 5,752 |
+| **A node fetches once most peers are complete and none has more symbols** | 2,085 | 1,954; 3,376 |
+| The typical need follows the upper quartile of the peers' needs | 5,019 | 1,674; 3,849 |
+| Both | 1,851 | 1,674; 3,596 |
+
+The second rule was dropped, because three lying peers could multiply the producer's load by 2.5.
+
 ## Small blocks
 
 A burst of 25 blocks of 47 kB through 2.7 Mbit/s (`known-issues/burst-of-small-blocks.toml`) took 7,425. Such a block has no sample, and the burst leaves no time for a history, so each node requested the whole body. Its estimate also had a margin of 16 symbols.

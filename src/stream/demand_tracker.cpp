@@ -329,10 +329,22 @@ bool DemandTracker::requires_fetch() const {
   return is_outlier_ && (state_.is_background || state_.are_most_peers_complete());
 }
 
+bool DemandTracker::is_series_supply_exhausted(TimePoint now) const {
+  const auto has_more_symbols = [&](const StreamLink& link) {
+    return !link.is_producer() && !link.has_timed_out &&
+           link.peer_status.get_object_counts().body >
+               state_.symbols.get_object_counts().body + state_.geometry.stripe_count;
+  };
+  return state_.segment && state_.segment->series_height &&
+         state_.find_stripes_active_since(now - kDataTimeout) == 0 &&
+         state_.are_most_peers_complete() && std::ranges::none_of(state_.links, has_more_symbols);
+}
+
 bool DemandTracker::is_completion_expected(TimePoint now, double other_symbol_rate) const {
   if (requires_fetch()) return false;
   if (demand_.phase == Phase::kMatching || demand_.phase == Phase::kDecoding) return true;
   if (now < state_.precedence.turn_time + kFetchDuration) return true;
+  if (is_series_supply_exhausted(now)) return false;
   if (now < std::min(state_.overload_end_time, last_progress_time_ + kOverloadedDataTimeout))
     return true;
   // Body symbols do not reduce the manifest's deficit.

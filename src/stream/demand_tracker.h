@@ -86,6 +86,9 @@ class DemandTracker {
   /// Divides the deficit among the stripes that have reached their limits.
   void extend_finished_stripes();
   void add_subscriber_limits();
+  /// Returns true if a member of a series has received about all that most peers have needed. The
+  /// producer sends further positions only once the series pauses.
+  bool is_series_supply_exhausted(TimePoint now) const;
   void update_symbol_rate(TimePoint now);
 
   StreamState& state_;

@@ -189,6 +189,19 @@ TEST_F(SegmentPolicy, LateCheckSymbolsRaiseNoLimitUntilTheOthersHaveArrived) {
   EXPECT_EQ(demand.get_limit(kBody), 120U);
 }
 
+TEST_F(SegmentPolicy, SeriesMemberIsLeftToTheFetchOnceNoPeerHasMoreSymbols) {
+  constexpr double kSeriesSymbolRate = 10'000;
+  state.segment->series_height = 1;
+  demand.set_demand({SymbolDemand::Phase::kAwaitingBody, 2'000});
+  finish_stripes_from(0);
+  advance_time(kFetchDuration);
+  EXPECT_TRUE(demand.is_completion_expected(now, kSeriesSymbolRate));
+  for (StreamLink& link : state.links) link.peer_status.is_complete = true;
+  EXPECT_FALSE(demand.is_completion_expected(now, kSeriesSymbolRate));
+  get_link(1).peer_status.held_counts.fill(125);
+  EXPECT_TRUE(demand.is_completion_expected(now, kSeriesSymbolRate));
+}
+
 TEST_F(SegmentPolicy, ProducerSendsTheSurplusAfterAllLaterSegments) {
   StreamState producer{now, 0, state.announcement, /*is_stream_producer=*/true};
   producer.segment = state.segment;
