@@ -53,6 +53,13 @@ The second rule was dropped, because three lying peers could multiply the produc
 A burst of 25 blocks of 47 kB through 2.7 Mbit/s (`known-issues/burst-of-small-blocks.toml`) took 7,425. Such a block has no sample, and the burst leaves no time for a history, so each node requested the whole body. Its estimate also had a margin of 16 symbols.
 Without both in a backlog, the last block takes 3,841, against a limit of 456.
 
+## At full size
+
+| Case | Median; worst |
+| --- | --- |
+| `overload/sustained.toml` at 128 MB/s with seed 936, 100 blocks | 1,037; 1,622, against 1,718; 5,039 before |
+| 1,000 nodes at 133 MB/s, 30 blocks; a tenth killed at the 11th, and a tenth withholding from the 17th (seed 4401) | 1,958; 2,125, and level from the 11th on |
+
 ## What stands in the way
 
 - **Small blocks** still cost two symbols and two descriptors per stripe, and nine stripes, where six symbols would do.
