@@ -122,7 +122,8 @@ std::vector<Bytes> make_commit_log_seeds() {
   const auto file = disk.open_file(CommitLog(disk, "/data/blocks", 0).get_path(), OpenMode::kRead);
   const Bytes first_seed = serialize_operations(read_frame_payloads(*file, kCommitLogMagic));
   store.reject_block(header.block_id);
-  store.prune_blocks(2);
+  store.set_prune_height(2);
+  store.collect_garbage();
   return {first_seed, serialize_operations(read_frame_payloads(*file, kCommitLogMagic))};
 }
 

@@ -127,8 +127,6 @@ struct StoredState {
   /// Start-up found the contents of these unpruned blocks missing, so the engine fetches them
   /// again.
   std::vector<BlockReference> damaged_blocks;
-  /// A block is pruned if its height is below this.
-  std::uint64_t prune_height = 0;
   /// The latest value of each write_record name. An empty one may be absent.
   std::map<std::string, Bytes, std::less<>> records;
 };
@@ -237,8 +235,6 @@ class BlockStore {
   /// ones. Returns false if nothing was left. Call it until then after start-up, set_prune_height
   /// and reject_block. A concurrent save waits for at most one small transaction.
   virtual bool collect_garbage() = 0;
-  /// Raises the prune height to at least below_height, and collects all garbage.
-  void prune_blocks(std::uint64_t below_height);
 
   // These read only the index.
   virtual std::optional<StoredBlock> find_entry(const BlockId& block_id) = 0;

@@ -66,7 +66,6 @@ IndexReader::IndexReader(std::unique_ptr<IndexWriter> writer, FileSystem& file_s
 StoredState IndexReader::load_state(std::size_t max_event_count) {
   const std::lock_guard lock(mutex_);
   StoredState state{.totals = read_index_totals(database_)};
-  state.prune_height = state.totals.prune_height;
   const std::uint64_t last_sequence = state.totals.event_sequence;
   Query events = database_.start_query(
       "SELECT type, block_id, parent_id, height FROM events JOIN block_rows USING (held_sequence)"

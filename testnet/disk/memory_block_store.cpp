@@ -6,7 +6,7 @@
 namespace blockrelay {
 
 StoredState MemoryBlockStore::load_state(std::size_t max_event_count) {
-  StoredState state{.totals = totals_, .prune_height = totals_.prune_height, .records = records_};
+  StoredState state{.totals = totals_, .records = records_};
   for (std::size_t index = events.size() - std::min(events.size(), max_event_count);
        index < events.size(); ++index) {
     const BlockRow& row = get_row(events[index].block_id);

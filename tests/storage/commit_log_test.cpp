@@ -28,7 +28,7 @@ class CommitLogTest : public testing::Test {
     store->append_events({}, std::array<SignedHeader, 1>{*chain[3]});
     store->set_head(chain[1]->block_id, chain[0]->block_id);
     store->reject_block(chain[2]->block_id);
-    store->prune_blocks(2);
+    prune_store(*store, 2);
     store->write_record(kProducersRecord, Bytes{1});
     store->append_to_record(kProducersRecord, Bytes{2});
   }
@@ -231,7 +231,7 @@ TEST_F(CommitLogTest, OnlyANewPruneRemovesUnrecordedFiles) {
   open_store();
   EXPECT_FALSE(store->collect_garbage());
   EXPECT_EQ(store->count_unrecorded_files(), 4U);
-  store->prune_blocks(6);
+  prune_store(*store, 6);
   for (const std::size_t index : {0, 2, 4, 5}) EXPECT_EQ(has_file(chain[index]), index == 5);
 }
 
@@ -271,7 +271,7 @@ TEST_F(CommitLogTest, FileOfAnInterruptedSaveIsHeldOrEndsWithTheNextPrune) {
     open_store();
     ASSERT_EQ(store->get_totals().held_count + store->count_unrecorded_files(),
               has_file(chain[0]) ? 1U : 0U);
-    store->prune_blocks(2);
+    prune_store(*store, 2);
     ASSERT_FALSE(has_file(chain[0]));
   }
 }
@@ -311,7 +311,7 @@ TEST_F(CommitLogTest, FullDiskAllowsAPruneAfterAnyNumberOfOtherDecisions) {
         try_storage_operation([&] { store->set_head(chain[head_count % 2]->block_id, {}); });
   }
   EXPECT_GE(head_count, 500U);
-  store->prune_blocks(3);
+  prune_store(*store, 3);
   EXPECT_FALSE(has_file(chain[1]));
   const StoreDump expected = dump_store(*store);
   disk->lose_power();
@@ -389,7 +389,7 @@ TEST_F(CommitLogTest, RecoveredStoreStartsOnAFullDisk) {
   recover_store("/data", *disk);
   disk->set_capacity(0);
   open_store();
-  store->prune_blocks(3);
+  prune_store(*store, 3);
   EXPECT_FALSE(has_file(chain[1]));
 }
 

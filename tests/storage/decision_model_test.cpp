@@ -22,7 +22,7 @@ class TreeModel {
     if (choice < 14) return reject_block(store, index);
     if (choice < 17) return undo_rejection(store, index);
     if (choice < 18) return set_prune_height(store);
-    store.prune_blocks(0);
+    prune_store(store, 0);
     for (std::size_t other = 1; other < nodes_.size(); ++other) {
       if (get_availability(other) != Availability::kStored) nodes_[other].has_contents = false;
     }

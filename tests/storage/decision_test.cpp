@@ -96,7 +96,7 @@ TEST_F(Decisions, LongBranchIsRejectedOnADiskThatRegainsNoSpace) {
   store->reject_block(branch[0].block_id);
   lose_power();
   store->set_head(get_id(6), get_id(5));
-  store->prune_blocks(5);
+  prune_store(*store, 5);
   EXPECT_EQ(store->get_totals().tip, get_reference(6));
   EXPECT_EQ(store->get_totals().held_count, 2U);
   EXPECT_EQ(get_availability(branch.back().block_id), Availability::kRejected);
@@ -125,7 +125,7 @@ TEST_F(Decisions, SaveSucceedsBetweenTheBatchesOfAPrune) {
   save_block(*store, block);
   EXPECT_GT(store->get_totals().held_count, 900U);
   lose_power();
-  store->prune_blocks(0);
+  prune_store(*store, 0);
   EXPECT_EQ(store->get_totals().held_count, 1U);
   EXPECT_TRUE(has_intact_block(*store, block));
 }
@@ -133,7 +133,7 @@ TEST_F(Decisions, SaveSucceedsBetweenTheBatchesOfAPrune) {
 TEST_F(Decisions, IndexKeepsOnlyTheRowAndHeaderOfAPrunedBlock) {
   const auto extend_and_prune = [&](std::size_t round_count) {
     for (std::size_t round = 0; round < round_count; ++round) {
-      store->prune_blocks(append_branch(store->get_totals().tip, 100).back().header.height);
+      prune_store(*store, append_branch(store->get_totals().tip, 100).back().header.height);
     }
     // The file's size would be rounded by 44 bytes per block.
     return IndexFiles::kPageBytes * Database("/data/index.sqlite", disk.get_sqlite_vfs_name())
@@ -182,7 +182,7 @@ TEST_F(Decisions, OrphanAtAnyHeightIsListedAndReclaimed) {
   EXPECT_TRUE(store->find_side_blocks(listed_block.held_sequence, 9).empty());
   EXPECT_EQ(store->find_waiting_blocks(0, 1).at(0).block_id, orphan->block_id);
   store->reject_block(listed_block.block_id);
-  store->prune_blocks(0);
+  prune_store(*store, 0);
   EXPECT_EQ(disk.get_used_bytes(), initial_bytes);
   EXPECT_TRUE(store->find_side_blocks(0, 9).empty());
 }
@@ -208,7 +208,7 @@ TEST_F(Decisions, ReaderLearnsOfPrunedEventsBeforeAndAfterTheirDeletion) {
 TEST_F(Decisions, UndonePruneRestoresBlocksWithTheirEventIds) {
   save_chain();
   const std::vector<LoggedEvent> events = read_all_events(*store);
-  store->prune_blocks(6);
+  prune_store(*store, 6);
   const LogCursor peer_cursor = store->get_totals().log_end;
   store->set_prune_height(0);
   EXPECT_EQ(get_availability(get_id(1)), Availability::kAbsent);

@@ -22,7 +22,7 @@ class CheckedStore {
         store->write_record("producers", Bytes{1});
         has_record_ = true;
         store->write_block(block);
-        store->prune_blocks(3);
+        prune_store(*store, 3);
         prune_height_ = 3;
       }
       return true;
@@ -53,10 +53,10 @@ class CheckedStore {
   /// Checks the store against the earlier observations, and adds the current state to them.
   void check_store() {
     if (!store) open_store();
-    store->prune_blocks(0);  // Completes an interrupted prune, as the engine does.
+    prune_store(*store, 0);  // Completes an interrupted prune, as the engine does.
     const StoredState state = store->load_state(0);
     ASSERT_GE(state.totals.log_end.entry_count, block_count_);
-    ASSERT_GE(state.prune_height, prune_height_);
+    ASSERT_GE(state.totals.prune_height, prune_height_);
     ASSERT_TRUE(state.records.contains("producers") || !has_record_);
     ASSERT_TRUE(state.damaged_blocks.empty());
     std::vector<BlockEvent> expected_events;
@@ -65,7 +65,7 @@ class CheckedStore {
       const BlockPtr& block = get_chain()[index];
       const bool is_delivered =
           store->find_entry(block->block_id).value().state == BlockState::kDelivered;
-      if (block->header.height < state.prune_height) continue;
+      if (block->header.height < state.totals.prune_height) continue;
       ASSERT_TRUE(has_intact_block(*store, block));
       expected_log.push_back(get_block_reference(*block));
       expected_events.push_back(make_event(BlockState::kHeld, *block));
@@ -80,7 +80,7 @@ class CheckedStore {
     for (const LoggedEvent& event : events_) ASSERT_TRUE(store->find_event_cursor(event.event_id));
     events_.insert(events_.end(), events.begin(), events.end());
     block_count_ = state.totals.log_end.entry_count;
-    prune_height_ = state.prune_height;
+    prune_height_ = state.totals.prune_height;
     has_record_ = state.records.contains("producers");
   }
 
@@ -243,7 +243,7 @@ TEST(DiskFault, FullDiskAllowsReadsRestartAndPruning) {
     EXPECT_TRUE(throws_error<StorageError>([&] { save_block(*node.store, chain[4]); }, "No space"));
     EXPECT_FALSE(node.store->find_block(chain[4]->block_id));
     EXPECT_TRUE(has_intact_block(*node.store, chain[3]));
-    node.store->prune_blocks(4);
+    prune_store(*node.store, 4);
     save_block(*node.store, chain[4]);
     EXPECT_TRUE(has_intact_block(*node.store, chain[4]));
   }

@@ -34,7 +34,7 @@ TEST(StoredLog, CursorsOutliveAPruneOfSeveralBatches) {
     EXPECT_EQ(store.read_log(unknown, cursors[8], 2).cursor, cursors[2]);
   }
 
-  store.prune_blocks(kBlockCount);
+  prune_store(store, kBlockCount);
   EXPECT_EQ(read_whole_log(store, cursors[7]), std::vector{get_block_reference(headers.back())});
   EXPECT_EQ(store.read_events(0).next_cursor, kBlockCount);
   EXPECT_EQ(store.find_waiting_children(headers[0].header.parent_id, 9).size(), 1U);

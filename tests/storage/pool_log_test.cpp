@@ -124,7 +124,7 @@ TEST_F(PoolLogTest, BlockReturnsWithItsLogUntilItIsReplacedOrPruned) {
   restart(/*loses_power=*/false);
   store->write_block(chain[2]);
   EXPECT_TRUE(has_intact_block(*store, chain[2]));
-  store->prune_blocks(3);
+  prune_store(*store, 3);
   EXPECT_TRUE(list_paths(".references").empty());
   restart();
   EXPECT_TRUE(list_paths(".references").empty());
@@ -161,7 +161,7 @@ TEST_F(PoolLogTest, FileOfAnInterruptedSaveByReferencesEndsWithTheNextPrune) {
     restart(/*loses_power=*/false);
     EXPECT_EQ(store->get_totals().held_count, 0U);
     EXPECT_EQ(store->count_unrecorded_files(), 1U);
-    store->prune_blocks(store->get_totals().prune_height + 2);
+    prune_store(*store, store->get_totals().prune_height + 2);
     EXPECT_TRUE(list_paths(".block").empty() && list_paths(".references").empty());
   }
 }
@@ -281,7 +281,7 @@ TEST_F(PoolLogTest, RejectionAndPruningDeleteDeferredBlocks) {
   }
   get_log().write_deferred_part(100'000);
   store->reject_block(chain[2]->block_id);
-  store->prune_blocks(2);
+  prune_store(*store, 2);
   EXPECT_EQ(list_paths(".references").size(), 1U);
   EXPECT_THROW(store->read_block(block->block_id), DamagedBlockError);
   store->write_deferred_blocks();

@@ -143,8 +143,8 @@ TEST_F(PosixStore, RestoresStateAndSkipsRepeatedEvents) {
 TEST_F(PosixStore, PruningKeepsBlockIdsAndEventIds) {
   save_blocks(0, 3);
   const std::string event_id = read_all_events(*store).back().event_id;
-  store->prune_blocks(4);
-  store->prune_blocks(2);
+  prune_store(*store, 4);
+  prune_store(*store, 2);
   reopen_store();
   save_blocks(2, 4);
   EXPECT_FALSE(fs::exists(get_block_path(chain[0])) || fs::exists(get_block_path(chain[2])));
@@ -153,7 +153,7 @@ TEST_F(PosixStore, PruningKeepsBlockIdsAndEventIds) {
   EXPECT_THROW(store->read_header(chain[0]->block_id), DamagedBlockError);
   EXPECT_TRUE(store->find_blocks_at_height(3).empty());
   EXPECT_EQ(store->find_blocks_at_height(4).size(), 1U);
-  EXPECT_EQ(store->load_state(0).prune_height, 4U);
+  EXPECT_EQ(store->get_totals().prune_height, 4U);
   EXPECT_EQ(store->get_totals().log_end.entry_count, 4U);
   EXPECT_EQ(store->get_totals().list_bytes, chain[3]->body.get_list().size());
   EXPECT_EQ(read_all_events(*store).size(), 2U);
@@ -204,7 +204,7 @@ TEST_F(PosixStore, RestoredIndexKeepsLaterBlocksEventIdsAndDecisions) {
   save_blocks(0, 2);
   copy_while_stopped(index_path, backup_path);
   save_blocks(2, 4);
-  store->prune_blocks(2);
+  prune_store(*store, 2);
   const StoreDump expected = dump_store(*store);
   copy_while_stopped(backup_path, index_path);
   EXPECT_TRUE(dump_store(*store) == expected);

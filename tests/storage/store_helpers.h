@@ -138,4 +138,11 @@ inline bool has_intact_block(DiskBlockStore& store, const BlockPtr& block) {
                          block->body.get_list());
 }
 
+/// Raises the prune height to at least below_height, and collects all garbage.
+inline void prune_store(BlockStore& store, std::uint64_t below_height) {
+  store.set_prune_height(std::max(below_height, store.get_totals().prune_height));
+  while (store.collect_garbage()) {
+  }
+}
+
 }  // namespace blockrelay
