@@ -68,7 +68,8 @@ void check_engine_input(ByteSpan input) {
   check_seed_block_delivery(network);
 }
 
-/// Fills the pools with all but every eighth transaction of the seed block.
+/// Fills the pools with all but every eighth transaction of the seed block, and lets the nodes
+/// start.
 void fill_seed_pools(FaultNetwork& network) {
   const BlockBody& body = get_seed_block()->body;
   std::vector<Bytes> transactions;
@@ -76,6 +77,7 @@ void fill_seed_pools(FaultNetwork& network) {
     if (index % 8 != 0) transactions.push_back(copy_bytes(body.get_transaction(index)));
   }
   network.fill_pools(transactions);
+  network.events.advance_time(300ms);
 }
 
 /// The producer signs the input as the seed block's manifest, so the pool is matched against it.
@@ -108,8 +110,8 @@ void check_signed_objects_input(ByteSpan input) {
     header.extra = extra;
     set_header_commitment(header, body);
     const BlockPtr object = make_draft_object(std::move(body), parse_draft_object(header), key);
-    network.broadcast_datagrams(ForgedStream(*object, index).make_all_datagrams());
-    network.events.advance_time(code < 128 ? 20ms : 0ms);
+    network.faulty_node.stream_object(object, key);
+    network.events.advance_time(code < 128 ? 200ms : 0ms);
     network.check_invariants();
   }
   check_seed_block_delivery(network);

@@ -93,3 +93,21 @@ All 39 targets of 1b6b454 ran for up to 150 s each. 37 found nothing. `api_reque
 because the leak check between inputs reported 80 B operations of `WorkerPool`, which Asio recycles through its threads.
 With `-detect_leaks=0`, which leaves only the check at exit, four runs of 100 s each of both targets (890,000 inputs)
 reported nothing. So the memory is probably not leaked; why the check misses its reference was not established.
+
+## The parsers of version 0.6.0
+
+| Input | Target |
+|---|---|
+| Wire 3: the header log, peers' introductions, block ages, offered paths, grants | New seeds of `sync_message`, `peer_message`, `fetch_message`, `stream_datagram`, `transport_packet` and `engine`. `transport_packet` had ignored a packet's grant |
+| Checked and sorted manifests | `manifest`; `signed_manifest` streams the input with valid signatures, so it reaches the match |
+| Headers of segments and draft parts, deltas and seals | `draft_header`, `delta`; `signed_objects` signs and streams them |
+| TCP framing, PCP, seed addresses | `tcp_stream`, `pcp_response`, `seed_address`. The resolver parses DNS answers |
+| The commit log with its stored headers, the pool log, reference files | `commit_log`, `frame_file`, `pool_log_frame`, `reference_file` |
+| Handle lists, pool entries, `PATCH /v1/producers` and the decisions' bodies | `api_body`, which supplies the length, the pool's epoch and a draft |
+| The bridge's blocks and BIP 152 messages | `bitcoin_block`, `bitcoin_entries`, `bitcoin_cmpctblock`, `bitcoin_getblocktxn` |
+
+No target covers what the bridge reads from its own node or relay besides those: the 24-byte message header, RPC responses and the handle list of a block.
+
+The preset now has every check of UBSan but that of function types, which clang 14 cannot assemble. 27 targets ran for 25 s each, and the two signed ones for 90 s more: 10 million inputs, and no finding.
+
+Wrong guess: `signed_objects` passed its first run without reaching a segment. Only `-print_coverage=1` on its seed showed that.
