@@ -58,7 +58,7 @@ Each page has the cause and the fix of one bug. Many concern mechanisms that the
 
 | Area | Pages |
 | --- | --- |
-| Open | [branch-beyond-both-allowances](bug-branch-beyond-both-allowances.md), [bridge-extension-block](bug-bridge-extension-block.md), [bridge-gossiped-invalid-block](bug-bridge-gossiped-invalid-block.md), [chain-below-series-threshold](bug-chain-below-series-threshold.md), [checkpoint-assumes-stale-tip](bug-checkpoint-assumes-stale-tip.md), [frozen-file-system-delays-exit](bug-frozen-file-system-delays-exit.md), [relaying-party-takes-links](bug-relaying-party-takes-links.md), [slow-sole-holder](bug-slow-sole-holder.md), [t95-under-heavy-load](bug-t95-under-heavy-load.md) |
+| Open | [branch-beyond-both-allowances](bug-branch-beyond-both-allowances.md), [bridge-extension-block](bug-bridge-extension-block.md), [bridge-gossiped-invalid-block](bug-bridge-gossiped-invalid-block.md), [checkpoint-assumes-stale-tip](bug-checkpoint-assumes-stale-tip.md), [frozen-file-system-delays-exit](bug-frozen-file-system-delays-exit.md), [relaying-party-takes-links](bug-relaying-party-takes-links.md), [slow-sole-holder](bug-slow-sole-holder.md), [t95-under-heavy-load](bug-t95-under-heavy-load.md) |
 | The bridge | [base-height](bug-bridge-base-height.md), [checkpoint-above-orphans](bug-bridge-checkpoint-above-orphans.md), [checkpoint](bug-bridge-checkpoint.md), [concurrent-backlog](bug-bridge-concurrent-backlog.md), [deep-reorganisation](bug-bridge-deep-reorganisation.md), [distant-copies-split](bug-bridge-distant-copies-split.md), [dropped-pending-blocks](bug-bridge-dropped-pending-blocks.md), [finality-conflict](bug-bridge-finality-conflict.md), [idle-connection](bug-bridge-idle-connection.md), [kill-after-undo](bug-bridge-kill-after-undo.md), [late-peer](bug-bridge-late-peer.md), [late-wrong-base-height](bug-bridge-late-wrong-base-height.md), [lost-block](bug-bridge-lost-block.md), [malformed-rpc-response](bug-bridge-malformed-rpc-response.md), [oversized-block](bug-bridge-oversized-block.md), [padded-block](bug-bridge-padded-block.md), [peer-catching-up](bug-bridge-peer-catching-up.md), [postponed-publication](bug-bridge-postponed-publication.md), [pruned-head](bug-bridge-pruned-head.md), [pruned-node](bug-bridge-pruned-node.md), [reconsidered-block](bug-bridge-reconsidered-block.md), [repairs-only-lowest-block](bug-bridge-repairs-only-lowest-block.md), [republishes-refused-chain](bug-bridge-republishes-refused-chain.md), [restart-ends-finality-delay](bug-bridge-restart-ends-finality-delay.md), [rpc-threads](bug-bridge-rpc-threads.md), [short-outage-ends-finality-delay](bug-bridge-short-outage-ends-finality-delay.md), [slow-copies-split](bug-bridge-slow-copies-split.md), [stripped-witness](bug-bridge-stripped-witness.md), [syncing-node](bug-bridge-syncing-node.md), [test-port-race](bug-bridge-test-port-race.md), [test-timeout-under-load](bug-bridge-test-timeout-under-load.md), [undone-rejection](bug-bridge-undone-rejection.md), [wait-ends-during-node-sync](bug-bridge-wait-ends-during-node-sync.md), [wait-never-ends](bug-bridge-wait-never-ends.md), [wiped-relay](bug-bridge-wiped-relay.md), [wrong-first-block](bug-bridge-wrong-first-block.md) |
 | The Python client and the example ledger | [client-address-errors](bug-client-address-errors.md), [client-errors-outside-relay-error](bug-client-errors-outside-relay-error.md), [client-malformed-lengths-and-members](bug-client-malformed-lengths-and-members.md), [empty-address-file](bug-empty-address-file.md), [health-of-another-node](bug-health-of-another-node.md), [installed-ledger-example](bug-installed-ledger-example.md), [ledger-exits-on-pruned-side-branch](bug-ledger-exits-on-pruned-side-branch.md), [ledger-exits-on-transient-errors](bug-ledger-exits-on-transient-errors.md), [ledger-resubmitted-transaction](bug-ledger-resubmitted-transaction.md), [ledger-signs-unexecuted-proposal](bug-ledger-signs-unexecuted-proposal.md), [ledger-signs-with-second-key](bug-ledger-signs-with-second-key.md), [reconnect-timeout-exceeded](bug-reconnect-timeout-exceeded.md), [reset-during-connect](bug-reset-during-connect.md), [truncated-response-headers](bug-truncated-response-headers.md) |
 | The testnet and the checker | [checker-accepts-missing-block](bug-checker-accepts-missing-block.md), [checker-restored-decisions](bug-checker-restored-decisions.md), [ineffective-partition](bug-ineffective-partition.md), [recovery-exceeds-observation-timeout](bug-recovery-exceeds-observation-timeout.md) |
