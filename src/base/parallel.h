@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <functional>
+#include <memory>
 
 namespace blockrelay {
 
@@ -14,5 +15,25 @@ std::size_t get_max_parallel_thread_count(std::size_t core_count);
 /// each 4 MiB, up to the limit above. Rethrows the first exception.
 void run_in_parallel(std::size_t task_count, std::size_t byte_count,
                      const std::function<void(std::size_t task_index)>& run_task);
+
+/// Runs tasks on the threads of run_in_parallel while the caller prepares further ones. Rationale:
+/// on busy cores, each call of run_in_parallel ends with a wait for a preempted thread.
+/// Destruction finishes the tasks. Thread safety: one caller at a time.
+class TaskQueue {
+ public:
+  TaskQueue() = default;
+  TaskQueue(const TaskQueue&) = delete;
+  ~TaskQueue() { finish_tasks(); }
+
+  /// task must not throw. Without helper threads, it runs only in finish_tasks.
+  void add_task(std::function<void()> task);
+  /// Runs the tasks that have not started, and waits for the others.
+  void finish_tasks();
+
+ private:
+  struct State;
+  /// Null until the first task.
+  std::shared_ptr<State> state_;
+};
 
 }  // namespace blockrelay

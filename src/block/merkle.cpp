@@ -1,5 +1,7 @@
 #include "block/merkle.h"
 
+#include <utility>
+
 #include "base/parallel.h"
 
 namespace blockrelay {
@@ -47,15 +49,30 @@ bool verify_chunk_roots(const Header& header, std::span<const Hash> chunk_roots)
          compute_merkle_root(chunk_roots) == header.transaction_root;
 }
 
-Hash hash_chunk(ByteSpan list, std::span<const std::uint32_t> offsets, std::span<Hash> ids) {
-  BLOCKRELAY_CHECK(offsets.size() == ids.size() + 1 && ids.size() <= kChunkTransactionCount);
-  std::array<ByteSpan, kChunkTransactionCount> transactions;
-  for (std::size_t index = 0; index < ids.size(); ++index) {
-    transactions[index] =
-        list.first(offsets[index + 1]).subspan(offsets[index] + kLengthPrefixBytes);
+void compute_chunk_root_batch(std::span<const Hash> transaction_ids, std::span<Hash> chunk_roots) {
+  BLOCKRELAY_CHECK(chunk_roots.size() <= kMaxBatchChunkCount &&
+                   transaction_ids.size() == chunk_roots.size() * kChunkTransactionCount);
+  std::array<Hash, kMaxBatchChunkCount * kChunkTransactionCount / 2> buffer;
+  std::span<const Hash> nodes = transaction_ids;
+  while (nodes.size() > chunk_roots.size()) {
+    const std::span<Hash> parents = std::span(buffer).first(nodes.size() / 2);
+    compute_sha256_pairs(kInteriorPrefix, std::exchange(nodes, parents), parents);
   }
-  compute_transaction_ids(std::span(transactions).first(ids.size()), ids);
-  return compute_merkle_root(ids);
+  std::ranges::copy(nodes, chunk_roots.begin());
+}
+
+void hash_list_entries(ByteSpan list, std::span<const std::uint32_t> offsets, std::span<Hash> ids) {
+  BLOCKRELAY_CHECK(offsets.size() == ids.size() + 1);
+  // The more transactions are sorted by length at once, the fewer lanes of the kernel are idle.
+  std::array<ByteSpan, 4 * kChunkTransactionCount> transactions;
+  for (std::size_t first = 0; first < ids.size(); first += transactions.size()) {
+    const std::size_t count = std::min(transactions.size(), ids.size() - first);
+    for (std::size_t index = first; index < first + count; ++index) {
+      transactions[index - first] =
+          list.first(offsets[index + 1]).subspan(offsets[index] + kLengthPrefixBytes);
+    }
+    compute_transaction_ids(std::span(transactions).first(count), ids.subspan(first, count));
+  }
 }
 
 }  // namespace blockrelay

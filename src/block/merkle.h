@@ -37,8 +37,13 @@ std::vector<Hash> compute_chunk_roots(std::span<const Hash> transaction_ids);
 /// Checks both the number of chunk_roots and their root.
 [[nodiscard]] bool verify_chunk_roots(const Header& header, std::span<const Hash> chunk_roots);
 
-/// Hashes the transactions of one chunk into ids and returns the chunk root. offsets has the
-/// position in list of each transaction's length prefix, followed by the end of the chunk.
-Hash hash_chunk(ByteSpan list, std::span<const std::uint32_t> offsets, std::span<Hash> ids);
+/// Fills the 16 lanes of the widest hash kernel at every level of the trees.
+constexpr std::size_t kMaxBatchChunkCount = 16;
+/// transaction_ids has one whole chunk for each of at most kMaxBatchChunkCount chunk_roots.
+void compute_chunk_root_batch(std::span<const Hash> transaction_ids, std::span<Hash> chunk_roots);
+
+/// Hashes consecutive transactions into ids. offsets has the position in list of each one's length
+/// prefix, followed by the end of the last.
+void hash_list_entries(ByteSpan list, std::span<const std::uint32_t> offsets, std::span<Hash> ids);
 
 }  // namespace blockrelay

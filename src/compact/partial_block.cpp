@@ -6,12 +6,6 @@
 #include "block/merkle.h"
 
 namespace blockrelay {
-namespace {
-
-/// Fills the 16 lanes of the widest hash kernel at every level of the trees.
-constexpr std::size_t kChunksPerHashTask = 16;
-
-}  // namespace
 
 PartialBlock::PartialBlock(const SignedHeader& signed_header) : signed_header_(signed_header) {
   const std::size_t transaction_count = signed_header.header.transaction_count;
@@ -209,14 +203,14 @@ bool PartialBlock::hash_chunks(std::span<const std::size_t> chunk_indexes,
   if (chunk_indexes.empty()) return true;
   for (const std::size_t index : chunk_indexes) chunks_[index].prepare_hashing(decoded_body);
   std::vector<ChunkVerificationResult> task_results(
-      divide_rounding_up(chunk_indexes.size(), kChunksPerHashTask));
+      divide_rounding_up(chunk_indexes.size(), kMaxBatchChunkCount));
   const bool is_precomputation =
       !decoded_body && chunks_[chunk_indexes[0]].get_missing_mask().any();
   const std::size_t list_bytes = signed_header_.header.get_list_bytes() * chunk_indexes.size() /
                                  chunks_.size() / (is_precomputation ? kOverlappedWorkDivisor : 1);
   run_in_parallel(task_results.size(), list_bytes, [&](std::size_t task_index) {
-    auto indexes = chunk_indexes.subspan(task_index * kChunksPerHashTask);
-    indexes = indexes.first(std::min(indexes.size(), kChunksPerHashTask));
+    auto indexes = chunk_indexes.subspan(task_index * kMaxBatchChunkCount);
+    indexes = indexes.first(std::min(indexes.size(), kMaxBatchChunkCount));
     if (decoded_body) fill_chunks(indexes, decoded_body);
     std::vector<ChunkTree*> trees;
     for (const std::size_t index : indexes) {

@@ -33,7 +33,8 @@ std::vector<Hash> hash_entries(ByteSpan entries, std::span<const std::uint32_t> 
   run_in_parallel(get_chunk_count(ids.size()), entries.size(), [&](std::size_t chunk_index) {
     const std::size_t begin = chunk_index * kChunkTransactionCount;
     const std::size_t count = get_chunk_transaction_count(ids.size(), chunk_index);
-    hash_chunk(entries, offsets.subspan(begin, count + 1), std::span(ids).subspan(begin, count));
+    hash_list_entries(entries, offsets.subspan(begin, count + 1),
+                      std::span(ids).subspan(begin, count));
   });
   return ids;
 }

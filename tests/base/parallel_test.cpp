@@ -4,6 +4,8 @@
 #include <sched.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <future>
 #include <latch>
 #include <set>
 
@@ -39,6 +41,29 @@ TEST(RunInParallel, HasAHelperOnEachOfTwoCores) {
     return sched_setaffinity(0, sizeof mask, &mask) == 0 ? list_bound_cores().size() : 0;
   };
   EXPECT_EXIT(_exit(static_cast<int>(count_bound_cores())), testing::ExitedWithCode(2), "");
+}
+
+TEST(TaskQueue, RunsEachTaskOnceBeforeItFinishesOrIsDestroyed) {
+  std::vector<int> run_counts(200);
+  {
+    TaskQueue queue;
+    for (std::size_t index = 0; index < run_counts.size(); ++index) {
+      queue.add_task([&run_counts, index] { ++run_counts[index]; });
+      if (index != 99) continue;
+      queue.finish_tasks();
+      EXPECT_EQ(std::ranges::count(run_counts, 1), 100);
+    }
+  }
+  EXPECT_EQ(std::ranges::count(run_counts, 1), 200);
+}
+
+TEST(TaskQueue, StartsATaskWhileTheCallerContinues) {
+  if (get_core_count() < 2) GTEST_SKIP() << "needs two cores";
+  std::promise<void> started;
+  const std::future<void> future = started.get_future();
+  TaskQueue queue;
+  queue.add_task([&] { started.set_value(); });
+  EXPECT_EQ(future.wait_for(std::chrono::seconds(60)), std::future_status::ready);
 }
 
 }  // namespace

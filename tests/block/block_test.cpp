@@ -204,6 +204,26 @@ TEST(BlockBodyBuilder, DividesChunksOfLargeTransactions) {
   }
 }
 
+// Short transactions outgrow the reserved IDs while tasks run, and long ones split chunks.
+TEST(BlockBodyBuilder, HashesRunsOfShortAndLongTransactions) {
+  TestRandom random(1);
+  std::vector<Bytes> transactions;
+  for (int run_index = 0; run_index < 2; ++run_index) {
+    for (const auto& run : {make_random_transactions(random, 20'000, 1, 60),
+                            make_random_transactions(random, 300, 4'000, 9'000)})
+      transactions.insert(transactions.end(), run.begin(), run.end());
+  }
+  std::vector<Hash> ids(transactions.size());
+  std::ranges::transform(transactions, ids.begin(), compute_transaction_id);
+  const Bytes list = make_transaction_list(transactions);
+  BlockBodyBuilder builder(list.size());
+  upload_bytes(builder, list);
+  for (const BlockBody& body : {builder.finish(), build_block_body(list)}) {
+    EXPECT_TRUE(std::ranges::equal(body.transaction_ids, ids));
+    EXPECT_EQ(body.chunk_roots, compute_chunk_roots(ids));
+  }
+}
+
 TEST(BlockBodyBuilder, RejectsBadInputWhileHashing) {
   TestRandom random(1);
   const Bytes list = make_transaction_list(make_random_transactions(random, 10'000));
