@@ -99,6 +99,7 @@ StepResult PartialBlockReconstructor::run_step(StepInput input) {
     result.block = scatter_segment(*partial_block_, result.decoded_segment,
                                    kMaxPinnedBytesFactor * group->get_list_bytes(),
                                    std::move(segment_arrays_.addresses));
+    group->add_verified_bytes(signed_header_.header.get_list_bytes());
   }
   return result;
 }

@@ -39,4 +39,11 @@ double SegmentGroup::estimate_miss_fraction(const PoolSnapshot& pool, ByteSpan s
   return sampled_ids_->estimate_miss_fraction(sample);
 }
 
+void SegmentGroup::add_verified_bytes(std::size_t byte_count) {
+  if ((verified_bytes_ += byte_count) < list_bytes_) return;
+  const std::scoped_lock lock(index_mutex_, sample_mutex_);
+  index_.reset();
+  sampled_ids_.reset();
+}
+
 }  // namespace blockrelay

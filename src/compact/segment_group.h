@@ -1,6 +1,7 @@
 // What the reconstructions of one list's segments share.
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <mutex>
 
@@ -36,10 +37,14 @@ class SegmentGroup {
                                                  const ShortIdFormat& format);
   /// The first call scans pool, and later ones ignore it.
   double estimate_miss_fraction(const PoolSnapshot& pool, ByteSpan sample);
+  /// Call once for each verified segment. The last one frees what the two functions above have
+  /// built, so that the next block can reuse its memory while this one is still being forwarded.
+  void add_verified_bytes(std::size_t byte_count);
 
  private:
   const std::size_t list_bytes_;
   std::mutex array_mutex_, index_mutex_, sample_mutex_;
+  std::atomic<std::size_t> verified_bytes_ = 0;
   SegmentArrays arrays_;
   /// The end of each granted range of arrays_, by its first index.
   std::map<std::size_t, std::size_t> id_range_ends_;

@@ -91,6 +91,19 @@ TEST_F(SegmentGroupTest, IndexIncludesALaterCompetitor) {
   EXPECT_EQ(group.find_index(later_pool, format)->get_pool(), later_pool);
 }
 
+TEST_F(SegmentGroupTest, FreesItsIndexWithTheLastVerifiedSegment) {
+  const auto list_group = std::make_shared<SegmentGroup>(2 * block->header.get_list_bytes());
+  const std::weak_ptr<const ShortIdIndex> index = list_group->find_index(pool, format);
+  for (const std::size_t list_offset : {std::size_t{0}, block->header.get_list_bytes()}) {
+    EXPECT_FALSE(index.expired());
+    AssemblyHarness harness(block, *pool, {list_group, list_offset});
+    harness.send_manifest(serialize_manifest(*block, kMaxShortIdBits));
+    harness.satisfy_demand();
+    ASSERT_NE(harness.result.block, nullptr);
+  }
+  EXPECT_TRUE(index.expired());
+}
+
 TEST_F(SegmentGroupTest, KeyOfManyPoolEntriesYieldsNoCandidates) {
   const auto crowded_pool = std::make_shared<PoolSnapshot>(PoolSnapshot{
       make_block_segment(make_test_block(make_random_transactions(random, 100'000, 8, 8)))});
