@@ -13,10 +13,12 @@ void reserve_recycled_buffers(std::span<const std::size_t> buffer_sizes);
 /// Releases the recycled buffers that exceed the need of the recent periods; see MappingCache.
 void start_recycling_period();
 
-/// The heap retains this much free memory beyond that of the last reserve_heap_memory.
 constexpr int kMinHeapTrimBytes = 18 << 20;
 
-/// Ensures that the heap has byte_count of free, resident memory.
+/// From now on, the heap retains up to byte_count plus kMinHeapTrimBytes of free memory.
+void retain_heap_memory(std::size_t byte_count);
+
+/// The same, and ensures that the heap has byte_count of free, resident memory.
 void reserve_heap_memory(std::size_t byte_count);
 
 }  // namespace blockrelay

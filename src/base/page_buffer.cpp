@@ -148,9 +148,13 @@ void reserve_recycled_buffers(std::span<const std::size_t> buffer_sizes) {
 
 void start_recycling_period() { get_mapping_cache().start_period(); }
 
+void retain_heap_memory(std::size_t byte_count) {
+  mallopt(M_TRIM_THRESHOLD, static_cast<int>(kMinHeapTrimBytes + byte_count));
+}
+
 void reserve_heap_memory(std::size_t byte_count) {
   constexpr std::size_t kChunkBytes = 16 << 10;
-  mallopt(M_TRIM_THRESHOLD, static_cast<int>(kMinHeapTrimBytes + byte_count));
+  retain_heap_memory(byte_count);
   std::vector<Bytes> chunks(byte_count / kChunkBytes);
   for (Bytes& chunk : chunks) chunk.resize(kChunkBytes);
 }

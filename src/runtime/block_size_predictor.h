@@ -23,6 +23,7 @@ class BlockSizePredictor {
   /// Ignores a header that is not the highest so far.
   void add_block(const Header& header);
   BlockSize predict_block_size() const;
+  BlockSize get_last_size() const { return last_size_; }
 
  private:
   /// Returns the transactions that have arrived since the last block.

@@ -55,6 +55,10 @@ class BufferPrefaulter {
         estimate_buffer_sizes(size, node_.get_pool().get_transaction_count(), is_producer));
     if (!has_changed) return;
     list_bytes_ = size.list_bytes;
+    // The streams of a large block end before the next one needs their part of the heap.
+    if (follows_block && size.list_bytes > kMaxWholeListBytes &&
+        size.list_bytes <= predictor_.get_last_size().list_bytes)
+      return retain_heap_memory(estimate_symbol_bytes(size));
     reserve_heap_memory(estimate_symbol_bytes(size));
   }
 
