@@ -22,8 +22,11 @@ SegmentExtent read_segment_extent(const Header& header) {
 
 PageBuffer allocate_segment_list(std::size_t list_offset, std::size_t byte_count) {
   const std::size_t page_offset = list_offset % PageBuffer::kPageBytes;
-  // The short segments at both ends of a list reuse the buffers of the others.
-  const std::size_t min_bytes = byte_count >= kMinSegmentBytes / 2 ? kMaxSegmentBytes : 0;
+  // Short segments reuse the buffers of the others, except the first two. Those overlap the third,
+  // because all wait for the pool's index, and would add a buffer that no later segment needs.
+  const bool is_initial = list_offset + byte_count < 5 * kMinSegmentBytes / 2;
+  const std::size_t min_bytes =
+      byte_count >= kMinSegmentBytes / 2 && !is_initial ? kMaxSegmentBytes : 0;
   return PageBuffer::allocate_recycled(std::max(min_bytes, page_offset + byte_count))
       .share_range(page_offset, byte_count);
 }
