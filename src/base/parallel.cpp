@@ -134,13 +134,13 @@ struct TaskQueue::State {
 };
 
 void TaskQueue::add_task(std::function<void()> task) {
+  if (get_max_thread_count() == 1) return task();
   if (!state_) state_ = std::make_shared<State>();
   {
     const std::lock_guard lock(state_->mutex);
     state_->tasks.push_back(std::move(task));
     ++state_->unfinished_count;
   }
-  if (get_max_thread_count() == 1) return;
   const std::size_t helper_index = state_->added_count++ % get_max_thread_count();
   try_waking_helpers(helper_index, helper_index + 1, state_);
 }

@@ -25,7 +25,7 @@ class TaskQueue {
   TaskQueue(const TaskQueue&) = delete;
   ~TaskQueue() { finish_tasks(); }
 
-  /// task must not throw. Without helper threads, it runs only in finish_tasks.
+  /// task must not throw. On one core it runs at once, and at a limit of threads in finish_tasks.
   void add_task(std::function<void()> task);
   /// Runs the tasks that have not started, and waits for the others.
   void finish_tasks();
