@@ -9,7 +9,7 @@ Each page records one decision: the problem, the options with their numbers, and
 | --- | --- |
 | Where the time goes | [separate-machines](separate-machines.md), [full-size](full-size.md), [machine-profile](machine-profile.md), [segment-sequence](segment-sequence.md), [capacity](capacity.md), [series-start](series-start.md), [any-traffic](any-traffic.md), [limit](limit.md), [simulator-calibration](simulator-calibration.md) |
 | Formats | [wire-3](wire-3.md), [storage-5](storage-5.md) |
-| Large blocks | [segments](segments.md), [large-block-cpu](large-block-cpu.md), [busy-cores](busy-cores.md), [fresh-memory](fresh-memory.md), [pool-log](pool-log.md), [scattered-blocks](scattered-blocks.md), [thread-placement](thread-placement.md), [early-write](early-write.md), [handles](handles.md) |
+| Large blocks | [segments](segments.md), [large-block-cpu](large-block-cpu.md), [busy-cores](busy-cores.md), [fresh-memory](fresh-memory.md), [pool-log](pool-log.md), [scattered-blocks](scattered-blocks.md), [thread-placement](thread-placement.md), [upload-hashing](upload-hashing.md), [early-write](early-write.md), [handles](handles.md) |
 | Compact blocks and coding | [short-ids](short-ids.md), [sorted-blocks](sorted-blocks.md), [erasure-code](erasure-code.md), [symbol-authentication](symbol-authentication.md), [hashing](hashing.md), [pool](pool.md), [reconstruction](reconstruction.md), [reconstruction-passes](reconstruction-passes.md), [block-cpu](block-cpu.md), [cheaper-node](cheaper-node.md) |
 | The stream's schedule | [network-schedule](network-schedule.md), [standing-trees](standing-trees.md), [serial-stages](serial-stages.md), [silent-producer](silent-producer.md), [planner-rules](planner-rules.md), [surplus-symbols](surplus-symbols.md), [false-claims](false-claims.md), [earned-stripes](earned-stripes.md), [fair-shares](fair-shares.md), [fetch](fetch.md), [pool-fetch](pool-fetch.md) |
 | Drafts | [drafts](drafts.md), [draft-ownership](draft-ownership.md), [early-reading](early-reading.md) |

@@ -53,3 +53,32 @@ with a shared key would save an estimated 0.4 s, and needs another manifest form
 - A competitor that arrives more than 10 s after a large block cannot be matched against it. That matters only if the ledger has removed those transactions.
 - After those 10 s, a read by handles has to hash the block file.
 - A node with mostly missing transactions has no reserved memory for all of its segments, so its first large block takes more page faults.
+
+## Consecutive blocks
+
+With a pause of 1 s the receiver still needed 432 MB, on two busy cores. A list of its mappings showed three avoidable items. Each row is one run of five or six blocks, on top of the last.
+
+| Change | Memory beyond the pool, MB |
+| --- | --- |
+| The last verified segment frees the pool's index, instead of the end of the forwarding. The first block fell from 280 to 260. | 432 |
+| No heap is reserved after an equally large block. The reservation ran 3 s later, on top of the next block's symbols. | 404 |
+| The first two segments have buffers of their own size. They overlap the third, so the node had kept three of 28 MB. | 356 |
+
+Of the rest, the IDs and addresses of two blocks have 128 MB, the pool's memory beyond `pool_bytes` about 40, the symbols 46, and two decoders and the index 90.
+
+**The producer's 1,070 MB** are two lists with their IDs, 760 MB, because the last block's file is still being written, and 120 MB that it reserves for receiving a block. Its first block needs 550.
+
+**The CPU target stays missed.** On idle cores with a fast disk, two alternating runs of three blocks gave 1,273 ms (1,128 to 1,344) against 988 (887 to 1,175) for 0.5.0. Profiles of a slower
+minute, with 1,534 and 1,162 ms:
+
+| ms | Now | 0.5.0 | Cause |
+| --- | --- | --- | --- |
+| Network thread | 422 | 287 | A flat profile. Fifteen streams run beside the decoding, instead of one before it. |
+| Gather | 258 | About 160 | It waits for memory. |
+| Match, with the index | 182 | 149 | The index loads the pool's entries at random, and a scan in order. |
+| Encoding of the known bytes | 99 | 54 | A segment has the alignment of its offset in the file, so a strip's row has three cache lines instead of two. |
+| Scattering, and the log's sequence numbers | 30 | | |
+| Copy for the early write; page faults | | 70 | |
+
+Aligned segments with padding in the file, and no sequence numbers while the log is inactive, would save an estimated 50 ms. That does not close the gap, so neither was built. The version's gain is
+that this work overlaps the transfer: the block is held after 1,747 ms instead of 2,123.
