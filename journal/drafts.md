@@ -130,3 +130,25 @@ the draft, but its large parts are not scheduled with them, and the copy and the
 as one more part took 3,106. The whole list's times show what would help: feeding a late draft and the upload into one list of segments. That costs the producer another copy and hash, and is not built.
 
 The refund of the rate has unit tests only. The scenarios rotate their producers, so none reached the limit.
+
+## A late draft
+
+We had blamed the start of the segments for the times above. A trace of `draft-partial.toml` with `block_interval_s = 0.6` showed another cause. A part stayed a background stream even once a
+block needed it, so it got only the uplink that the segments left idle, and arrived last. The ordered copy and the write of the whole block then followed it. With 30% drafted, the receivers took the starved part for failed,
+and all fetched the block.
+
+A promoted part now joins the `StreamOrder`, before the segments and the delta of its height. Receivers promote it at the first segment instead of the seal. Each cell is one block. The ledger's
+last 0.1 s are a sixth of that block, and pools lack half of them, so the limit is about 2,900 ms.
+
+| Case | Before | After |
+| --- | --- | --- |
+| 24 nodes, nothing drafted | 3,557 | |
+| 30%; 50%; 95% | 8,811; 3,916; 4,605 | 3,350; 3,234; 3,218 |
+| 300 nodes, 50%, the fresh seed 4410 | 5,705 | 3,738 |
+| 40 nodes, that seed, nothing drafted | | 3,687 |
+| 50%, with a tenth killed; withholding | 5,142; 5,711 | 3,463; 3,878 |
+| 50%, two competitors | 13,720, 12,971 | 7,237, 5,793 |
+| 50%, reordered | 3,895 | 3,895 |
+| 32 MB: `draft`, `draft-reordered`, `draft-private`, and a draft in the last 0.6 s | | Within 2% |
+
+A reordered list is matched with the parts but does not wait for them, so the parts that are still in transit are wasted.

@@ -162,6 +162,13 @@ void DraftReceiver::add_part(DraftTransfer& transfer, const BlockPtr& object) {
 }
 
 void DraftReceiver::promote_awaited_parts() {
+  const auto continues_draft = [](const DraftTransfer& transfer) {
+    return transfer.assembly && transfer.object.segment && transfer.object.drafted_count > 0;
+  };
+  for (const TransferPtr& segment : dependencies_.table.find_transfers(continues_draft)) {
+    dependencies_.table.promote_parts(
+        std::array{DraftPrefix{segment->draft_id, segment->object.drafted_count}});
+  }
   for (const TransferPtr& transfer : dependencies_.table.find_transfers(has_received_delta)) {
     if (!should_await_parts(dependencies_.table, *transfer->delta)) continue;
     dependencies_.table.promote_parts(transfer->delta->descriptor.prefixes);

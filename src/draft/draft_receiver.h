@@ -65,7 +65,8 @@ class DraftReceiver : public ActionQueue<ComposedBlock, InvalidDelta, Unadmitted
   /// Answers a Propagation::AdmitHeader for which is_draft_object holds. Throws InputError if the
   /// header is malformed or forged.
   AdmissionResult admit_object(TimePoint now, const SignedHeader& header);
-  /// Promotes the parts of the deltas that are not composed yet. Call after a stream has started.
+  /// Promotes the parts that segments continue, and those of the deltas that are not composed yet.
+  /// Call after a stream has started.
   void promote_awaited_parts();
   /// Records the progress of the streams, so that the DraftTable keeps their transfers, and reports
   /// each OverdueDelta.

@@ -154,7 +154,7 @@ class Propagation : public TransportListener {
   virtual void handle_saved_block(TimePoint now, const BlockPtr& block) = 0;
   /// Stops spreading the block, and frees its stream. Cancels a pending publish_block.
   virtual void release_block(const BlockId& block_id) = 0;
-  /// A published block needs this background stream, so its symbols become kBlockData. Does nothing
+  /// A published block needs this background stream, so it gets a block's priority. Does nothing
   /// if there is no such stream.
   virtual void promote_stream(const BlockId& /*block_id*/) {}
   /// Returns when the stream last made progress, or kDistantPast if there is no such stream.

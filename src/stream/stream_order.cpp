@@ -9,7 +9,9 @@ namespace blockrelay {
 
 std::size_t StreamOrder::find_generation(const Member& member) const {
   const auto is_whole_block = [](const Member& candidate) {
-    return !candidate.get_state().segment && candidate.get_header().chain_id != kDraftDeltaChainId;
+    const StreamState& state = candidate.get_state();
+    return !state.segment && !state.is_background &&
+           candidate.get_header().chain_id != kDraftDeltaChainId;
   };
   std::size_t generation = 0;
   for (const Member& other : members_) {

@@ -167,7 +167,7 @@ class StreamPropagation final : public Propagation {
 
   void promote_stream(const BlockId& block_id) override {
     if (auto* publish = publishes_.find_object(block_id)) publish->is_promoted = true;
-    if (StreamEntry* entry = streams_.find_entry(block_id)) entry->is_promoted = true;
+    if (StreamEntry* entry = streams_.find_entry(block_id)) streams_.promote_entry(*entry);
   }
 
   TimePoint get_progress_time(const BlockId& block_id) const override {

@@ -29,6 +29,11 @@ StreamEntry& StreamTable::add_stream(std::unique_ptr<BlockStream> stream) {
   return *partition->entries.emplace_back(&entries_.emplace_back(StreamEntry{std::move(stream)}));
 }
 
+void StreamTable::promote_entry(StreamEntry& entry) {
+  if (!std::exchange(entry.is_promoted, true) && entry.stream->get_state().is_background)
+    order_.add_stream(*entry.stream);
+}
+
 void StreamTable::remove_entry(const StreamEntry& entry) {
   last_run_stream_ = nullptr;
   order_.remove_stream(*entry.stream);

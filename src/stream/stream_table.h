@@ -40,6 +40,8 @@ class StreamTable {
   static constexpr std::size_t kMaxUnsentBytes = 192 << 20;
 
   StreamEntry& add_stream(std::unique_ptr<BlockStream> stream);
+  /// Sends a background stream in the order of the blocks, before the segments of its height.
+  void promote_entry(StreamEntry& entry);
   void remove_entry(const StreamEntry& entry);
 
   /// Oldest first.

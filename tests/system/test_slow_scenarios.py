@@ -47,6 +47,16 @@ def test_chain_beside_withholding_nodes_drains_its_backlog(tmp_path):
     assert max(block["t95_ms"] for block in blocks[-3:]) <= 2000
 
 
+def test_large_draft_just_before_the_publish_call_delays_no_block(tmp_path):
+    overrides = ["network.node_count=12", "workload.block_interval_s=0.6"]
+    overrides += ["workload.block_bytes=200_000_000", "workload.transaction_count=100_000"]
+    [block] = simulate_scenario("draft-partial", tmp_path, *overrides, directory="targets")[
+        "blocks"
+    ]
+    assert block["t95_ms"] <= 1.3 * block["limit_ms"]
+    assert block["stream_only_count"] == block["traced_count"]
+
+
 def test_burst_of_small_blocks_requests_no_whole_bodies(tmp_path):
     last_block = simulate_scenario("burst-of-small-blocks", tmp_path)["blocks"][-1]
     assert last_block["t95_ms"] <= 11 * last_block["limit_ms"]
