@@ -30,7 +30,9 @@ std::vector<Bytes> make_dtls_seeds() {
   Bytes application_data{23, 0xfe, 0xfd, 0, 1, 0, 0, 0, 0, 0, 0, 0, kPayloadBytes};
   client_hello.resize(kHeaderBytes + kPayloadBytes);
   application_data.resize(kHeaderBytes + kPayloadBytes);
-  return {client_hello, application_data};
+  Bytes short_record{static_cast<std::uint8_t>(DtlsContentType::kPacket)};
+  short_record.resize(kPayloadBytes);
+  return {client_hello, application_data, short_record};
 }
 
 /// The first byte selects the size of the parts in which the stream arrives.

@@ -34,7 +34,7 @@ std::optional<DtlsRecord> take_dtls_record(ByteSpan& datagram) {
     return DtlsRecord{.content_type = DtlsContentType{datagram[0]},
                       .is_encrypted = true,
                       .has_exported_key = true,
-                      .bytes = std::exchange(datagram, {})};
+                      .bytes = std::exchange(datagram, datagram.last(0))};
   }
   const auto read_uint16 = [&](std::size_t offset) -> std::size_t {
     return datagram[offset] << 8 | datagram[offset + 1];
