@@ -20,3 +20,6 @@
   `tests/system/test_bitcoin_bridge_publishing.py`.
   `test_bridge_follows_a_reorganisation_below_the_finalized_block` and
   `test_block_crosses_relays_that_finalized_different_copies` are expected to fail.
+
+**Found later,** by the report's script with `--prune-depth`. A publisher that had not pruned the fork yet needed no undo, so it pruned the new branch at once, before its peer had undone its own
+prune. That peer never got the branch. Any reorganisation deeper than `--prune-depth` now suspends pruning: `test_publisher_keeps_a_branch_that_forks_below_only_its_peers_prune_height`.

@@ -80,6 +80,7 @@ bool ChainExchange::update_chain(const RelayStatus& status, const std::string& b
   if (head->height == 0 && !options.has_explicit_base_height) head_reporter_.check_first_blocks();
   if (head->height < best_height && rejections_.undo_rejections(head->height + 1))
     publisher_.postpone_publication();
+  pruner_.handle_head_change(status, head->height);
   if (head->block_id == status.head_id) pruner_.prune_blocks(status, head->height);
   if (!options.is_publishing) return true;
   const bool is_current = publisher_.publish_chain(status, *head, best_id, best_height);

@@ -11,7 +11,7 @@ constexpr std::uint64_t kFirstUndoDistance = 16;
 }  // namespace
 
 void ChainPruner::prune_blocks(const RelayStatus& status, std::uint64_t head_height) {
-  if (undo_time_ && std::chrono::steady_clock::now() < *undo_time_ + kPruneSuspension) return;
+  if (std::chrono::steady_clock::now() < suspension_end_) return;
   undo_distance_ = 0;
   const std::uint64_t depth = context_.options.prune_depth.value_or(head_height);
   if (depth >= head_height ||
@@ -23,6 +23,12 @@ void ChainPruner::prune_blocks(const RelayStatus& status, std::uint64_t head_hei
         "the relay prunes nothing above its finalized block; start it with a new data directory";
   }
   log_.report_condition(context_.logger, "cannot prune", reason);
+}
+
+void ChainPruner::handle_head_change(const RelayStatus& status, std::uint64_t head_height) {
+  const std::uint64_t depth = status.head_height - std::min(status.head_height, head_height);
+  if (depth > context_.options.prune_depth.value_or(UINT64_MAX))
+    suspension_end_ = std::chrono::steady_clock::now() + kPruneSuspension;
 }
 
 bool ChainPruner::lower_prune_height(const RelayStatus& status) {
@@ -38,6 +44,7 @@ bool ChainPruner::lower_prune_height(const RelayStatus& status) {
     context_.logger.write_log(LogSeverity::kInfo, "undid a prune for another branch",
                               {{"from_height", from_height}});
     undo_time_ = now;
+    suspension_end_ = now + kPruneSuspension;
     return true;
   }
   return false;

@@ -126,6 +126,22 @@ def test_bridges_follow_a_reorganisation_below_their_prune_height(
     assert site.relay.get_status()["finalized_id"] is None
 
 
+def test_publisher_keeps_a_branch_that_forks_below_only_its_peers_prune_height(start_site):
+    """The publisher has not pruned yet, so it needs no undo."""
+    miner = start_site([], "--publish")
+    site = start_site([miner], "--prune-depth=4")
+    native_ids = []
+    for _ in range(12):
+        native_ids += miner.mine_blocks(1)
+        site.wait_for_head(native_ids[-1])
+    site.relay.wait_for_status(prune_height=8)
+    miner.bridge.stop()
+    miner.call_method("invalidateblock", native_ids[3])
+    best_id = miner.mine_blocks(10, script=b"\x51")[-1]
+    miner.start_bridge("--publish", "--prune-depth=4")
+    site.wait_for_head(best_id)
+
+
 @pytest.mark.parametrize("block_count", [4, 24])
 def test_block_crosses_relays_that_pruned_different_copies(
     start_site, producer_key, tmp_path, block_count
