@@ -49,6 +49,15 @@ def wait_until_executed(ledgers: Ledgers) -> None:
     wait_until(lambda: not ledgers.list_unexecuted_ids(), "every ledger read every block", 90)
 
 
+def wait_for_backlog(ledgers: Ledgers) -> None:
+    """Returns once the ledgers have read every block, or have read none for 60 s."""
+    previous_count = -1
+    while (count := len(ledgers.executed_keys)) > previous_count:
+        previous_count = count
+        if poll_until(lambda: not ledgers.list_unexecuted_ids(), timeout_s=60):
+            return
+
+
 def measure_peak_interval(cluster: Cluster, ledgers: Ledgers, block_bytes: int) -> float:
     """Returns the seconds per block of a producer without pauses, including the ledgers' reads."""
     publish_chain(cluster, ledgers, 2, 0, block_bytes)  # The nodes measure their links meanwhile.
@@ -113,6 +122,7 @@ def run_chain(cluster: Cluster, block_bytes: int) -> None:
         "load",
         cluster.nodes[0],
         is_upgrade=settings.previous_program is not None,
+        uplink_mbps=settings.uplink_mbps,
         peak_mb_per_s=block_bytes / 1e6 / peak_interval_s,
         offered_mb_per_s=block_bytes / 1e6 / interval_s,
     )
@@ -124,6 +134,6 @@ def run_chain(cluster: Cluster, block_bytes: int) -> None:
     cluster.load_stopped.set()
     for worker in workers:
         worker.join()
-    poll_until(lambda: not ledgers.list_unexecuted_ids(), timeout_s=60)
+    wait_for_backlog(ledgers)
     record_snapshots(cluster, "healed")
     record_isolated_restarts(cluster)

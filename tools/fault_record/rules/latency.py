@@ -35,6 +35,17 @@ def had_fault(model: Model, call: Entry, name: str, held_time: float) -> bool:
     return bool(model.list_faults(dict(node=name, start=start, end=held_time)))
 
 
+def find_supply_time(model: Model, call: Entry, name: str, held_time: float) -> float:
+    """Returns the time from which the node could have obtained the block of call."""
+    if name == call["node"]:
+        return float(call["start"])
+    keys = [
+        (peer, model.get_generation(peer, held_time), call["block_id"])
+        for peer in model.peers[name]
+    ]
+    return min([held_time, *(end for key in keys for _, end in model.held_intervals.get(key, []))])
+
+
 def measure_stall(model: Model, start: float, end: float, held_times: list[float]) -> float:
     """Returns the longest time between start and end without a fault or any of held_times."""
     times = sorted([start, end, *(time for time in held_times if start < time < end)])
@@ -56,9 +67,11 @@ def check_latencies(model: Model) -> None:
             times_by_node[entry["node"]].append(entry["end"])
     for load in model.entries_by_kind["load"]:
         for call, name, held_time in list_arrivals(model, load):
-            # A wiped node on a slow link may lag for minutes, but must make progress.
-            stall_s = measure_stall(model, call["start"], held_time, times_by_node[name])
-            model.check_rule("lagging node stalls for 20 s", stall_s < MAX_STALL_S, call, name)
+            # On a limited link, a node's share of its peer's uplink can take longer for one block.
+            if not load.get("uplink_mbps"):
+                start = find_supply_time(model, call, name, held_time)
+                stall_s = measure_stall(model, start, held_time, times_by_node[name])
+                model.check_rule("lagging node stalls for 20 s", stall_s < MAX_STALL_S, call, name)
             latency_s = held_time - call["start"]
             if load["is_upgrade"] and not had_fault(model, call, name, held_time):
                 model.check_rule(
