@@ -145,6 +145,9 @@ The join time of 1,000 peer managers, as p95 on two seeds, went from 9.5 and 12 
 | `open-network-capacity.toml`, only the first block | 5,511 | | |
 | Its configured reference, the same, with another producer of a like uplink | 5,081 | | |
 
+With 256 MB, one seed on later code took 3,647, 3,173 and 3,095 ms. The last two producers also published on the configured graph, in 2,894 and 2,837 ms, so discovery costs 9 to 10% and the
+limit rises by 10 to 11% too. The first was behind a symmetric NAT with five peers, and every node was half a second later. The ratio of two runs therefore depends mostly on their producers.
+
 ## Linux NATs without a firewall
 
 A node cannot see its port change after a collision, so it must avoid them. The sender of a packet knows where it may have reserved a port. 40 peer managers, 80%
@@ -160,6 +163,21 @@ behind such NATs, 12 seeds:
 
 On 40 processes behind nftables, five of five newcomers failed with the third row. With the last, three of three had 8 peers within 17 s, and in a second run after 2.6 to 7.4 s.
 The remaining reservations come from dials of a newcomer's address before its first test. A socket of its own for each introduction would avoid all of them, and was not built.
+
+## Newcomers to a small network
+
+On 40 processes behind nftables, a newcomer stayed at 7 peers. Nodes closed surplus links only above 10 peers, but their 11th slot requires a low rank, so the network filled up at 10. With 43 peer
+managers, 80% unreachable, 80 seeds and three newcomers each:
+
+| Change, each including those above | Without 8 peers after 30 s: with, without a firewall | Mean peers | Closes per node and hour |
+| --- | --- | --- | --- |
+| Before | 18%, 6% | 9.4, 8.9 | 13, 15 |
+| Public nodes with 8 peers make no offers | 12%, 7% | 9.4, 8.9 | 13, 14 |
+| **A node closes a link that it has requested at 10 peers** | **1%, 5%** | 9.2, 8.7 | 18, 22 |
+
+**Newcomers that can only dial are still short of peers.** Four of nine without UDP had 1 or 2 after 15 to 30 s. A trace of the reserve showed U between 8 and 22 and R about 21, where the truth was 32 and 8: a
+public node counts only the subnets that have dialled it, and its book keeps the addresses that nodes advertised before their first test. Both errors fade as it makes and receives dials. Counting only confirmed addresses
+would also open the reserves of a young node to a party, so it was not built.
 
 ## A start on an overloaded host
 

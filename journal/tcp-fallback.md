@@ -41,6 +41,9 @@ within 100 ms. The trials for low-latency slots never helped, because the public
 
 The limit is the rank: in a network that is a minute old, only 3 to 10% of the public nodes open their reserve to a given subnet. A higher limit for TCP would give each party two more links per node, and was not built.
 
+The trace also showed far links that time out between two rounds of slow start. Adding a TCP link's RTT to the stream's timeouts was tried on 250 nodes, 20 of them on TCP, and six blocks. In one of the three rules it gained
+nothing. In all three, the mean fell from 506 to 473 ms, but the slowest node, which has no near peer, went from 1,202 to 1,273 ms. That node decides the class's t95, so the change was dropped.
+
 ## A party on TCP
 
 No node passes on the address of a TCP client, so nobody learns how many identities its subnet has. With 300 peer managers and 16 dense subnets, a relaying

@@ -490,7 +490,8 @@ void Discovery::close_surplus_link(TimePoint now) {
       std::erase_if(random_links, has_own_group);
     close_peer(now, peers_.get_peer(random_links[random_() % random_links.size()]),
                "surplus outbound link");
-  } else if (stable_count > (config_.min_peer_count + config_.max_peer_count) / 2) {
+  } else if (stable_count >= (config_.min_peer_count + config_.max_peer_count) / 2) {
+    // The further slots require a low rank, which a small network may not offer a newcomer.
     const auto was_requested = [](const ManagedPeer& peer) {
       return peer.was_introduced && peer.is_outbound;
     };

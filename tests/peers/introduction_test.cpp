@@ -161,6 +161,42 @@ TEST(Introductions, ANewcomerBehindANatSoonHasEightPeers) {
   }
 }
 
+/// Returns how many of 24 newcomers to small, young networks lack peer_count peers after 30 s.
+std::size_t count_late_newcomers(testnet::NatKind kind, std::size_t peer_count) {
+  constexpr std::uint32_t kNodeCount = 43;
+  std::size_t late_count = 0;
+  for (std::uint32_t seed = 1; seed <= 8; ++seed) {
+    DiscoveryMesh mesh({.seed = seed,
+                        .node_count = kNodeCount,
+                        .first_ip_address = 0x20000001 + (seed << 22),
+                        .ip_address_step = 1 << 16,
+                        .nat_nodes_per_ten = 8,
+                        .symmetric_nat_percent = 16});
+    std::vector<std::uint32_t> newcomers;
+    for (std::uint32_t index = kNodeCount - 1; newcomers.size() < 3; --index) {
+      if (mesh.get_nat_kind(index) != kind) continue;
+      newcomers.push_back(index);
+      mesh.schedule_event(mesh.get_time(), [&, index] { mesh.kill_node(index); });
+    }
+    mesh.advance_time(40s);
+    for (const std::uint32_t index : newcomers) {
+      mesh.start_node(index);
+      late_count += !mesh.run_until([&] { return mesh.count_peers(index, 1s) >= peer_count; }, 30s);
+    }
+  }
+  return late_count;
+}
+
+TEST(Introductions, ASmallNetworkKeepsSlotsForNewcomers) {
+  EXPECT_LE(count_late_newcomers(testnet::NatKind::kCone, 8), 1);
+}
+
+/// Expected to fail: see docs/known-issues.md.
+TEST(Introductions, ANewcomerBehindASymmetricNatGetsFourPeersInAYoungNetwork) {
+  const std::size_t late_count = count_late_newcomers(testnet::NatKind::kSymmetric, 4);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late_count, 0), "late_count");
+}
+
 /// Expected to fail: see docs/known-issues.md.
 TEST(Introductions, ASmallNetworkOfUnfilteredNatsGivesItsNodesEightPeers) {
   DiscoveryMesh mesh({.node_count = 40,
