@@ -33,3 +33,8 @@ An idle data directory now takes 4.7 instead of 0.6 MiB.
 
 `O_DIRECT` fails with `EINVAL` on such a device. Padding every file and buffer to the largest sector
 would change the file format, so the write continues through the page cache instead.
+
+## `addresses.json` on a full btrfs
+
+A restarted node could not overwrite its spare file there, in 0.5.0 too, so commands did not find the node to prune it. The no-copy-on-write attribute and `fallocate` were not enough: btrfs moves a
+file of under 2 KiB into its metadata, at the next write after a truncation, and overwriting that needs free space. The file is therefore padded with spaces to one page on btrfs, and never truncated.

@@ -102,6 +102,10 @@ Blocks that an earlier release pruned keep their ID, parent and height without a
 The code did not shrink. The log, its recovery, the two commands and the migration are as long as the undo files, the binding and the guesses were, because the index still needs its
 preallocation, and `recover` needs the adoption of files.
 
+`sync`, `engine`, `index` and `storage` were meant to end smaller than in 0.5.0, apart from the pool log. They had 14,548 lines, and have about 18,000, of which 1,658 are the pool log's. `sync` lost 530 lines; `engine` gained
+900, `index` 1,400 and `storage` 1,700. None of that is dead code: a build with `-O0 -ffunction-sections` and `--print-gc-sections` showed one unused function in the four directories. Reading found
+one unused field.
+
 ## Wrong guesses
 
 - **A start that deletes no block file at all.** A power loss then brought back the files of a confirmed prune, and nothing removed them. Each batch now records its IDs, and the next one
