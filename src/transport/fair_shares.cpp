@@ -25,14 +25,16 @@ constexpr std::size_t kMaxInputCost = 5'000;
 }  // namespace
 
 void FairShares::add_link(TimePoint now, LinkId link_id, std::uint64_t subnet_id) {
-  accounts_.emplace(link_id, {.subnet_id = subnet_id})
-      .output_bucket.take_tokens(now, kMaxOutputCredit - kInitialOutputCredit);
+  Account& account = accounts_.emplace(link_id, {.subnet_id = subnet_id});
+  account.output_bucket.take_tokens(now, kMaxOutputCredit - kInitialOutputCredit);
+  account.bulk_bucket = account.output_bucket;
   update_shares();
 }
 
 void FairShares::remove_link(LinkId link_id) {
   accounts_.erase(link_id);
   exhausted_links_.reset(link_id);
+  bulk_exhausted_links_.reset(link_id);
   demoted_links_.reset(link_id);
   update_shares();
 }
@@ -46,26 +48,29 @@ void FairShares::update_shares() {
 }
 
 void FairShares::charge_output(TimePoint now, LinkId link_id, Duration transmission_time,
-                               bool had_priority) {
+                               OutputClass output_class) {
   Account& account = accounts_.at(link_id);
-  if (exhausted_links_[link_id]) {
+  const bool is_bulk = output_class == OutputClass::kBulk;
+  TokenBucket& bucket = is_bulk ? account.bulk_bucket : account.output_bucket;
+  if ((is_bulk ? bulk_exhausted_links_ : exhausted_links_)[link_id]) {
     // No link with credit had a packet, so every link receives the time that this one lacks.
-    const Duration credit =
-        account.output_bucket.get_debt(now) - kMaxOutputCredit + kRedistributionStep;
-    accounts_.visit_entries(
-        [&](LinkId, Account& other) { other.output_bucket.return_tokens(credit); });
+    const Duration credit = bucket.get_debt(now) - kMaxOutputCredit + kRedistributionStep;
+    accounts_.visit_entries([&](LinkId, Account& other) {
+      other.output_bucket.return_tokens(credit);
+      other.bulk_bucket.return_tokens(credit);
+    });
     refill_budgets(now);
   }
   const double cost_s = to_seconds(transmission_time) / account.share;
-  account.output_bucket.take_tokens(now, from_seconds(cost_s));
-  if (had_priority) {
+  bucket.take_tokens(now, from_seconds(cost_s));
+  if (output_class == OutputClass::kPriority) {
     account.priority_bucket.take_tokens(now, from_seconds(cost_s / kPriorityFraction));
   }
   update_link_sets(now, link_id);
 }
 
 void FairShares::refill_budgets(TimePoint now) {
-  (exhausted_links_ | demoted_links_).visit_indexes([&](std::size_t index) {
+  (exhausted_links_ | bulk_exhausted_links_ | demoted_links_).visit_indexes([&](std::size_t index) {
     update_link_sets(now, accounts_.get_link_id(index));
   });
 }
@@ -73,6 +78,7 @@ void FairShares::refill_budgets(TimePoint now) {
 void FairShares::update_link_sets(TimePoint now, LinkId link_id) {
   const Account& account = accounts_.at(link_id);
   exhausted_links_[link_id] = account.output_bucket.get_debt(now) > kMaxOutputCredit;
+  bulk_exhausted_links_[link_id] = account.bulk_bucket.get_debt(now) > kMaxOutputCredit;
   demoted_links_[link_id] = account.priority_bucket.get_debt(now) > kMaxPriorityCredit;
 }
 

@@ -65,18 +65,22 @@ bool SendScheduler::fill_batch(TimePoint now, PacketBatch& batch) {
 std::optional<SendScheduler::RunClass> SendScheduler::add_run() {
   if (congestion_.is_sending_train() && add_train_packet()) return RunClass::kTrain;
   const LinkSet& exhausted_links = shares_.get_exhausted_links();
-  const auto run_class = add_run_for_links(open_links_ & ~exhausted_links);
-  return run_class || exhausted_links.none() ? run_class : add_run_for_links(exhausted_links);
+  const LinkSet& bulk_exhausted_links = shares_.get_bulk_exhausted_links();
+  const auto run_class =
+      add_run_for_links(open_links_ & ~exhausted_links, bulk_links_ & ~bulk_exhausted_links);
+  if (run_class || (exhausted_links | bulk_exhausted_links).none()) return run_class;
+  return add_run_for_links(exhausted_links, bulk_links_ & bulk_exhausted_links);
 }
 
-std::optional<SendScheduler::RunClass> SendScheduler::add_run_for_links(const LinkSet& links) {
+std::optional<SendScheduler::RunClass> SendScheduler::add_run_for_links(const LinkSet& links,
+                                                                        const LinkSet& bulk_links) {
   if (add_priority_run(links & ~shares_.get_demoted_links())) return RunClass::kPriority;
   if (add_train_packet()) return RunClass::kTrain;
   const bool is_background_due = data_credit_bytes_ <= 0;
   std::optional<RunClass> run_class;
-  if (is_background_due) run_class = add_background_run(links);
+  if (is_background_due) run_class = add_background_run(links, bulk_links);
   if (!run_class) run_class = add_data_run(links & writable_links_);
-  if (!run_class && !is_background_due) run_class = add_background_run(links);
+  if (!run_class && !is_background_due) run_class = add_background_run(links, bulk_links);
   return run_class;
 }
 
@@ -117,16 +121,17 @@ std::optional<SendScheduler::RunClass> SendScheduler::add_data_run(const LinkSet
   return is_bulk_due ? RunClass::kBlockData : RunClass::kData;
 }
 
-std::optional<SendScheduler::RunClass> SendScheduler::add_background_run(const LinkSet& links) {
-  const LinkSet& demoted_links = shares_.get_demoted_links();
+std::optional<SendScheduler::RunClass> SendScheduler::add_background_run(
+    const LinkSet& links, const LinkSet& bulk_links) {
+  const LinkSet demoted_links = links & shares_.get_demoted_links();
   LinkId& link_id = previous_background_link_id_;
-  for (LinkSet candidates = links & (bulk_links_ | demoted_links); candidates.any();
+  for (LinkSet candidates = bulk_links | demoted_links; candidates.any();
        candidates.reset(link_id)) {
     link_id = find_next_link(candidates, link_id);
     if (demoted_links[link_id] && add_priority_run(LinkSet().set(link_id))) {
       return RunClass::kDemoted;
     }
-    if (!bulk_links_[link_id]) continue;
+    if (!bulk_links[link_id]) continue;
     const MessageSender& sender = links_.at(link_id)->get_sender(Channel::kBulk);
     for (std::size_t count = get_run_length(LinkSet().set(link_id));
          count > 0 && sender.has_sendable_fragment(); --count) {
@@ -201,8 +206,11 @@ void SendScheduler::finish_run(RunClass run_class) {
   const std::int64_t wire_bytes = std::exchange(run_bytes_, 0);
   if (run_class != RunClass::kTrain) {
     const Duration duration = from_seconds(wire_bytes / congestion_.get_pacing_rate());
+    auto output_class = FairShares::OutputClass::kRegular;
+    if (run_class == RunClass::kPriority) output_class = FairShares::OutputClass::kPriority;
+    if (run_class == RunClass::kBulk) output_class = FairShares::OutputClass::kBulk;
     if (!std::exchange(is_run_share_exempt_, false))
-      shares_.charge_output(now_, link_id, duration, run_class == RunClass::kPriority);
+      shares_.charge_output(now_, link_id, duration, output_class);
     const bool is_data = run_class == RunClass::kData || run_class == RunClass::kBlockData;
     data_credit_bytes_ += (is_data ? -1 : kDataBytesPerOtherByte) * wire_bytes;
     const std::int64_t max_run_bytes = kMaxRunLength * kMaxWireBytes;

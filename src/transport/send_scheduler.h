@@ -48,11 +48,12 @@ class SendScheduler {
 
   // Each of these adds one run, or returns false or std::nullopt.
   std::optional<RunClass> add_run();
-  std::optional<RunClass> add_run_for_links(const LinkSet& links);
+  /// bulk_links replaces links for bulk messages, and is a subset of bulk_links_.
+  std::optional<RunClass> add_run_for_links(const LinkSet& links, const LinkSet& bulk_links);
   bool add_train_packet();
   bool add_priority_run(const LinkSet& links);
   std::optional<RunClass> add_data_run(const LinkSet& links);
-  std::optional<RunClass> add_background_run(const LinkSet& links);
+  std::optional<RunClass> add_background_run(const LinkSet& links, const LinkSet& bulk_links);
 
   /// Finishes the run's previous packet, if any.
   TransportLink& open_packet(LinkId link_id);

@@ -72,6 +72,16 @@ TEST(FairShares, ControlRepliesDoNotStarveBulkMessages) {
   EXPECT_GT(transport.get_link_statistics(1).sent_bytes, 0.35 * 10 * testnet::from_mbps(20));
 }
 
+TEST(FairShares, APeerThatDownloadsBulkMessagesKeepsItsPartOfABurst) {
+  StarNetwork network({.uplink_mbps = 20, .rtts = std::vector<Duration>(9, 2ms)});
+  network.advance_time(2s);
+  queue_backlog(network, 0, Channel::kBulk);
+  network.advance_time(2s);
+  const TransferResult result = network.send_continuously(network.get_all_links(), 500ms);
+  EXPECT_GT(result.peer_mbps[0], 0.9 * result.peer_mbps[1]);
+  EXPECT_GT(result.delivered_mbps, 0.8 * 20);
+}
+
 TEST(FairShares, ManyLinksOfOneSubnetGetOneShare) {
   // Subnet 2 is idle, so subnets 0 and 1 divide its share too.
   StarNetwork network({.uplink_mbps = 10, .subnet_ids = {1, 2}});
