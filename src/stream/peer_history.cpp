@@ -16,8 +16,12 @@ double get_supplied_stripe_count(const StreamState& state, const StreamLink& lin
 }
 
 double add_stream_outcome(double failure_score, const StreamState& state, const StreamLink& link) {
-  return std::max(0.0, failure_score + std::popcount(link.failed_stripes) -
-                           get_supplied_stripe_count(state, link));
+  // The other stripes usually complete a stream before the producer detects a stalled root.
+  const bool is_silent_root =
+      state.is_producer && !link.is_late && link.peer_status.sequence_number == 0;
+  const StripeMask failed_stripes = link.failed_stripes | (is_silent_root ? link.offered : 0);
+  return std::max(
+      0.0, failure_score + std::popcount(failed_stripes) - get_supplied_stripe_count(state, link));
 }
 
 }  // namespace

@@ -40,6 +40,23 @@ TEST_F(PeerHistoryTest, AnUnusedPeerIsSuspectForLongerAfterMoreFailures) {
   EXPECT_EQ(suspect_counts, (std::array{26, 11}));
 }
 
+struct ProducerHistoryTest : PolicyFixture {
+  ProducerHistoryTest() : PolicyFixture(/*link_count=*/4, /*is_stream_producer=*/true) {}
+};
+
+TEST_F(ProducerHistoryTest, ARootThatSendsNoStatusHasFailedItsStripes) {
+  PeerHistory history;
+  for (StreamLink& link : state.links) {
+    history.add_link(link.link_id, link.link_id);
+    link.offered = 0x000f << 4 * link.link_id;
+  }
+  get_link(0).peer_status = get_link(1).peer_status = {};
+  get_link(1).is_late = true;
+  history.record_stream(state);
+  EXPECT_EQ(history.get_failure_score(0), 4);
+  for (const LinkId link_id : {1, 2, 3}) EXPECT_EQ(history.get_failure_score(link_id), 0);
+}
+
 TEST_F(PeerHistoryTest, FailuresOfMostPeersCountOnlyAgainstTheWorst) {
   for (const LinkId link_id : {0, 1}) get_link(link_id).failed_stripes = 0x0007;
   get_link(2).failed_stripes = 0x00ff;
