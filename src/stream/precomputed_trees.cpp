@@ -138,6 +138,12 @@ void PrecomputedTrees::add_own_beacon(TimePoint now, const TreeBeacon& beacon) {
   schedule_round(now);
 }
 
+void PrecomputedTrees::handle_stream_start(TimePoint now, std::uint64_t height) {
+  if (std::exchange(stream_height_, height) != height)
+    is_chain_dense_ = now < std::exchange(stream_start_time_, now) + kStreamDuration;
+  if (!is_chain_dense_) postpone_round(now);
+}
+
 void PrecomputedTrees::postpone_round(TimePoint now) {
   // An idle period is no overdue round.
   if (round_deadline_ == kNoDeadline || last_round_time_ == kDistantPast) last_round_time_ = now;

@@ -44,8 +44,9 @@ class PrecomputedTrees {
   void handle_own_stream(TimePoint now, const PublicKey& producer_key, std::uint64_t height);
   /// Makes this node the source of the producer's trees, even without its key.
   void give_notice(TimePoint now, const TurnNotice& notice);
-  /// Call when a stream starts, which then has the links to itself.
-  void postpone_round(TimePoint now);
+  /// Call when a stream starts, which then has the links to itself unless its block closely follows
+  /// another. Rationale: such a chain leaves no idle time in which the trees could be repaired.
+  void handle_stream_start(TimePoint now, std::uint64_t height);
   /// Call after each block, because the tip, the producer set and the PeerHistory may have changed.
   void refresh_trees(TimePoint now);
   void handle_timeout(TimePoint now);
@@ -98,6 +99,7 @@ class PrecomputedTrees {
   const Tree* find_tree(const PublicKey& producer_key) const;
   /// Returns false if the beacon would have been kept but has an invalid signature.
   bool offer_beacon(TimePoint now, const TreeBeacon& beacon);
+  void postpone_round(TimePoint now);
   void schedule_round(TimePoint now);
   void schedule_all_trees(TimePoint now);
   /// Schedules the trees whose producer is likely to publish soon.
@@ -125,6 +127,10 @@ class PrecomputedTrees {
   TimePoint round_deadline_ = kNoDeadline;
   TimePoint earliest_round_time_ = kDistantPast;
   TimePoint last_round_time_ = kDistantPast;
+  /// The height of the latest stream, and when the first stream of that height started.
+  std::uint64_t stream_height_ = 0;
+  TimePoint stream_start_time_ = kDistantPast;
+  bool is_chain_dense_ = false;
   TokenBucket budget_;
 };
 

@@ -353,7 +353,7 @@ class StreamPropagation final : public Propagation {
                            : trees_.get_link_without_trees(link_id));
     });
     preannouncements_.transfer_routes(now, *stream);
-    if (!is_background_stream(header)) trees_.postpone_round(now);
+    if (!is_background_stream(header)) trees_.handle_stream_start(now, header.height);
     schedule_cleanup(now);
     return streams_.add_stream(std::move(stream));
   }

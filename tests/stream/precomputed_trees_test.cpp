@@ -147,6 +147,18 @@ TEST_F(PrecomputedTreesTest, ReachEveryNodeAndFallSilentAfterEachChange) {
   expect_converged_trees(0);
 }
 
+TEST_F(PrecomputedTreesTest, AreRepairedDuringADenseChain) {
+  create_network(1);
+  advance_time(20s);
+  for (std::uint64_t height = 1; height <= 14; ++height) {
+    if (height == 4) disconnect_node(1);
+    for (TreeNode& node : nodes) node.trees.handle_stream_start(now, height);
+    advance_time(360ms);
+  }
+  for (LinkId index = 2; index < kNodeCount; ++index)
+    EXPECT_EQ(count_connected_stripes(0, index), kMaxStripeCount) << "node=" << index;
+}
+
 TEST_F(PrecomputedTreesTest, ANoticeBuildsTreesFromTheNodeThatGaveTheLatestOne) {
   create_network(0);
   TurnNotice notice = add_external_producer();
