@@ -29,7 +29,8 @@ bool PoolManager::has_filled_round(std::size_t round) const {
   const BlockOrdinal last_block = context_.plan.rounds[round].blocks.back();
   for (const NodeIndex node : context_.local_nodes) {
     const Pool& pool = pools_[node];
-    if (context_.is_running(node) && pool.is_updating && pool.next_block <= last_block) {
+    if (context_.is_running(node) && pool.is_updating && !pool.is_resending &&
+        pool.next_block <= last_block) {
       return false;
     }
   }
@@ -44,13 +45,25 @@ bool PoolManager::has_block(NodeIndex node, BlockOrdinal block) const {
 WorkloadBlockPtr PoolManager::prepare_publication(BlockOrdinal block) {
   BlockRecord& record = context_.record.blocks[block];
   for (const NodeIndex node : context_.local_nodes) {
-    if (!has_block(node, block)) record.missing_bytes[node] = record.header.transaction_bytes;
+    const bool is_resent =
+        context_.plan.scenario.workload.resends_pool &&
+        (context_.processes[node].state == NodeState::kStopped ||
+         context_.processes[node].state == NodeState::kStarting || pools_[node].is_resending);
+    if (!has_block(node, block) && !is_resent)
+      record.missing_bytes[node] = record.header.transaction_bytes;
   }
   return retain_block(block).front();
 }
 
 void PoolManager::handle_node_start(NodeIndex node) {
-  for (const BlockOrdinal block : std::exchange(pools_[node], {}).blocks) {
+  const Pool lost_pool = std::exchange(pools_[node], {});
+  if (context_.plan.scenario.workload.resends_pool && context_.processes[node].kill_count > 0) {
+    pools_[node] = {
+        .is_resending = true,
+        .next_block = lost_pool.blocks.empty() ? lost_pool.next_block : lost_pool.blocks.front()};
+    return;
+  }
+  for (const BlockOrdinal block : lost_pool.blocks) {
     BlockRecord& record = context_.record.blocks[block];
     if (record.publish_time != kNoDeadline && !context_.record.nodes[node].has_held(block)) {
       record.missing_bytes[node] = record.header.transaction_bytes;
@@ -59,16 +72,22 @@ void PoolManager::handle_node_start(NodeIndex node) {
 }
 
 void PoolManager::update_pool(NodeIndex node) {
-  const Pool& pool = pools_[node];
+  Pool& pool = pools_[node];
   if (!context_.is_running(node) || pool.is_updating || context_.plan.is_cold_node(node)) return;
-  std::vector<BlockOrdinal> added_blocks;
-  for (BlockOrdinal block = pool.next_block; block < released_block_count_; ++block) {
-    if (context_.record.blocks[block].publish_time == kNoDeadline) added_blocks.push_back(block);
-  }
-  if (added_blocks.empty()) return;
   const auto has_delivered = [&](BlockOrdinal block) {
     return context_.record.nodes[node].has_delivered(block);
   };
+  std::vector<BlockOrdinal> added_blocks;
+  for (BlockOrdinal block = pool.next_block; block < released_block_count_; ++block) {
+    if (pool.is_resending ? added_blocks.empty() && !has_delivered(block)
+                          : context_.record.blocks[block].publish_time == kNoDeadline) {
+      added_blocks.push_back(block);
+    }
+  }
+  if (added_blocks.empty()) {
+    pool.is_resending = false;
+    return;
+  }
   std::vector<BlockOrdinal> removed_blocks;
   for (const BlockOrdinal block : pool.blocks) {
     const auto& competitors = context_.plan.rounds[context_.plan.blocks[block].index].blocks;

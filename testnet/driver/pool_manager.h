@@ -7,6 +7,7 @@ namespace blockrelay::testnet {
 
 /// A pool receives the unrelated transactions once per process, and a block's transactions between
 /// that block's release and its publish call. It loses them in the first update after delivery.
+/// With resends_pool, a restarted node also receives the published blocks that it had not removed.
 class PoolManager {
  public:
   explicit PoolManager(RunContext& context);
@@ -33,6 +34,9 @@ class PoolManager {
   struct Pool {
     bool has_unrelated_list = false;
     bool is_updating = false;
+    /// From a restart until the pool has every released block. It takes one block per update, and
+    /// delays no publish call.
+    bool is_resending = false;
     /// Every lower ordinal has been added, or was published before it could be.
     BlockOrdinal next_block = 0;
     /// Added and not yet removed.

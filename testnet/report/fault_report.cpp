@@ -23,7 +23,8 @@ struct CatchUp {
   TimePoint finish_time;
 };
 
-CatchUp find_catch_up(const RunRecord& record, NodeIndex node, TimePoint end_time) {
+CatchUp find_catch_up(const Plan& plan, const RunRecord& record, NodeIndex node,
+                      TimePoint end_time) {
   CatchUp catch_up{.finish_time = end_time};
   const TimePoint restart_time = record.nodes[node].last_start_time;
   for (BlockOrdinal ordinal = 0; ordinal < record.blocks.size(); ++ordinal) {
@@ -31,7 +32,11 @@ CatchUp find_catch_up(const RunRecord& record, NodeIndex node, TimePoint end_tim
     if (!block.is_published || block.publish_time >= end_time) continue;
     const TimePoint held_time = record.nodes[node].get_held_time(ordinal, end_time);
     if (held_time <= end_time) continue;
-    const bool has_lost_pool = block.publish_time < restart_time && restart_time < held_time;
+    // A ledger's pool lacks the blocks that the node held before a wipe.
+    const bool is_resent = plan.scenario.workload.resends_pool &&
+                           record.nodes[node].get_held_time(ordinal) == held_time;
+    const bool has_lost_pool =
+        block.publish_time < restart_time && restart_time < held_time && !is_resent;
     catch_up.block_ids.push_back(block.block_id);
     const std::uint64_t full_bytes = block.header.transaction_bytes;
     const std::uint64_t compact_bytes =
@@ -117,7 +122,7 @@ Json report_fault(const Plan& plan, const RunRecord& record, std::size_t index) 
   double max_first_data_ms = NAN, min_rate_percent = NAN;
   Json catch_ups = Json::array();
   for (const NodeIndex node : fault.nodes) {
-    const CatchUp catch_up = find_catch_up(record, node, end);
+    const CatchUp catch_up = find_catch_up(plan, record, node, end);
     if (catch_up.block_ids.empty()) continue;
     const Json& entry =
         catch_ups.emplace_back(report_catch_up(plan, record, index, node, catch_up));

@@ -130,6 +130,7 @@ void read_workload(TableReader& reader, const std::string& path, WorkloadSetting
   reader.read_enum("publish_format", workload.publish_format, {"list", "handles"});
   reader.read_enum("transaction_order", workload.transaction_order, {"random", "sorted"});
   reader.read_boolean("open_loop", workload.open_loop);
+  reader.read_boolean("resends_pool", workload.resends_pool);
 
   if (reader.has_key("block_intervals_s") &&
       workload.block_intervals_s.size() != workload.block_count - 1) {

@@ -158,6 +158,7 @@ struct WorkloadSettings {
   bool open_loop = false;
   TransactionOrder transaction_order = TransactionOrder::kRandom;
   std::optional<double> producer_notice_s;
+  bool resends_pool = false;
   bool operator==(const WorkloadSettings&) const = default;
 };
 

@@ -27,6 +27,26 @@ TEST(CatchUp, RestartedNodeDownloadsAtTheRateOfItsLinks) {
   EXPECT_NEAR(fault.at("catch_up_rate_percent").get<double>(), 85, 15);
 }
 
+TEST(CatchUp, RestartedNodeTakesMissedBlocksFromAResentPool) {
+  const Scenario scenario{.network = {.node_count = 8, .scale = 16},
+                          .workload = {.block_count = 10,
+                                       .block_interval_s = 0.5,
+                                       .producer_count = 1,
+                                       .open_loop = true,
+                                       .resends_pool = true},
+                          .faults = {{.offset_ms = -100, .duration_s = 4, .node_count = 1}}};
+  const RunResult result = simulate_scenario(scenario, {}, {.fidelity = Fidelity::kModelled});
+  const nlohmann::json report = nlohmann::json::parse(result.report_json);
+  const nlohmann::json catch_up = report.at("faults").at(0).at("catch_ups").at(0);
+  ASSERT_EQ(catch_up.at("block_count"), 8);
+  const double missing_bytes = catch_up.at("missing_bytes");
+  EXPECT_LT(missing_bytes, 8 * 200'000);
+  const double whole_transfer_ms =
+      catch_up.at("ideal_transfer_ms").get<double>() * 8 * 2'000'000 / missing_bytes;
+  EXPECT_LT(catch_up.at("recovery_ms").get<double>(), whole_transfer_ms);
+  EXPECT_EQ(report.at("blocks").back().at("publish_delay_ms"), 0);
+}
+
 TEST(CatchUp, LossesDuringAPauseDoNotLimitThePeersRates) {
   // At full scale, the paused node's socket overflows.
   const Scenario scenario{
