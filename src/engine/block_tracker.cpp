@@ -235,7 +235,8 @@ void BlockTracker::start_save(TimePoint now, Record& record, SaveBlock save) {
   push_action(std::move(save));
 }
 
-BlockSummary BlockTracker::handle_finished_save(const BlockId& block_id, bool is_stored) {
+BlockSummary BlockTracker::handle_finished_save(TimePoint now, const BlockId& block_id,
+                                                bool is_stored) {
   Record& record = get_record(block_id, State::kSaving);
   BlockSummary summary = record.summary;
   push_action(ResolveBlock{block_id});
@@ -244,6 +245,8 @@ BlockSummary BlockTracker::handle_finished_save(const BlockId& block_id, bool is
   } else {
     erase_record(record);
   }
+  // The next block's announcement can precede the next start_downloads.
+  growth_limiter_.update_levels(now, save_budget_);
   return summary;
 }
 

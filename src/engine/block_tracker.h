@@ -172,7 +172,7 @@ class BlockTracker
   /// The index must need the block. Does nothing if it is being saved.
   void publish_block(TimePoint now, const BlockPtr& block);
   /// Requires a saving block. Returns the times up to its verification.
-  BlockSummary handle_finished_save(const BlockId& block_id, bool is_stored);
+  BlockSummary handle_finished_save(TimePoint now, const BlockId& block_id, bool is_stored);
   /// Adds a record for a stored block that the node has read. Returns false if it has one, or is
   /// discarded.
   bool add_held_block(const SignedHeader& header);

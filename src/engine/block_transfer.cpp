@@ -370,7 +370,7 @@ void BlockTransfer::execute_action(TimePoint now, const CommittedEvents& action)
 
 void BlockTransfer::execute_action(TimePoint now, const FinishedSave& action) {
   BlockSummary summary = tracker_.handle_finished_save(
-      action.block->block_id, action.outcome != FinishedSave::Outcome::kDiscarded);
+      now, action.block->block_id, action.outcome != FinishedSave::Outcome::kDiscarded);
   if (action.outcome == FinishedSave::Outcome::kHeld) {
     propagation->handle_saved_block(now, action.block);
     id_cache_.add_block(now, *action.block);

@@ -183,6 +183,15 @@ TEST_F(TrackerTest, LimitedProducerIsDelayedOnEveryPathUntilTimePasses) {
   EXPECT_EQ(find_state(block), State::kAssembling);
 }
 
+TEST_F(TrackerTest, SavedBlockLimitsItsProducerBeforeTheNextUpdate) {
+  for (int count = 0; count < 3; ++count) {
+    const BlockPtr saved_block = make_block(0);
+    ASSERT_EQ(submit_block(saved_block), Outcome::kTracked);
+    commit_block(saved_block);
+  }
+  EXPECT_EQ(offer_header(block, HeaderSource::kPropagation), Outcome::kRefused);
+}
+
 TEST_F(TrackerTest, AdmittedBlockIsFetchedAlthoughItsProducerHasBecomeLimited) {
   offer_header(block, HeaderSource::kPropagation);
   exceed_growth_limit(0);

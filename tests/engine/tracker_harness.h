@@ -89,14 +89,18 @@ class TrackerHarness : private JobRunner {
   }
 
   void finish_save(const BlockPtr& block) {
+    commit_block(block);
+    run_update();
+  }
+
+  void commit_block(const BlockPtr& block) {
     const Header& header = block->header;
     ASSERT_EQ(saving_ids.erase(block->block_id), 1u);
     const BlockEvent event{BlockState::kHeld, block->block_id, header.parent_id, header.height};
     index.apply_commit({&event, 1}, index.get_totals(), /*are_deliveries_due=*/false);
     stored_ids.insert(block->block_id);
     ++stored_counts[header.producer_key];
-    tracker.handle_finished_save(block->block_id, /*is_stored=*/true);
-    run_update();
+    tracker.handle_finished_save(now, block->block_id, /*is_stored=*/true);
   }
 
   /// Stores blocks of producer until it is limited.
