@@ -7,6 +7,8 @@ namespace {
 
 /// Bounds the memory for closed links. The group with the lowest failure score is dropped first.
 constexpr std::size_t kMaxGroupFailureScoreCount = 256;
+/// A lower score is worth less than 1 ms of latency, and is forgotten.
+constexpr double kMinGroupFailureScore = 0.01;
 
 double get_supplied_stripe_count(const StreamState& state, const StreamLink& link) {
   const double symbols_per_stripe =
@@ -71,6 +73,8 @@ std::vector<LinkId> PeerHistory::record_stream(const StreamState& state) {
   for (auto& [network_group, failure_score] : group_failure_scores_) {
     failure_score = std::max(0.0, kFailureScoreRetention * failure_score - median_failure_score);
   }
+  std::erase_if(group_failure_scores_,
+                [](const auto& entry) { return entry.second < kMinGroupFailureScore; });
   return suppliers;
 }
 
