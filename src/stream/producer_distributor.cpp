@@ -34,12 +34,15 @@ class ProducerDistributor final : public Distributor {
     const std::uint32_t manifest_limit = find_manifest_limit();
     for (StreamLink& link : state_.links) {
       const StripeMask needed = link.peer_status.subscribed | ~link.peer_status.routed;
+      const bool is_status_overdue = link.peer_status.sequence_number == 0 &&
+                                     now > state_.start_time + get_confirmation_timeout();
       visit_substreams(link.offered & needed, [&](std::uint32_t substream) {
         Subscription positions = state_.get_requested_positions(link, substream);
         if (get_object(substream) == StreamObject::kManifest)
           positions.end = std::min(positions.end, manifest_limit);
-        flows.push_back(
-            {&link, substream, positions, get_rank_offset(link, stripes_[get_stripe(substream)])});
+        flows.push_back({&link, substream, positions,
+                         get_rank_offset(link, stripes_[get_stripe(substream)]),
+                         is_status_overdue ? FlowClass::kIdle : FlowClass::kRegular});
       });
     }
   }

@@ -133,6 +133,14 @@ struct ProducerDistributorTest : DistributorTest {
   }
 };
 
+TEST_F(ProducerDistributorTest, ARootWhoseFirstStatusIsOverdueGetsOnlyIdleUplink) {
+  get_link(0).peer_status = {};
+  EXPECT_EQ(plan_flow(0, 0).flow_class, FlowClass::kRegular);
+  now += 1s;
+  EXPECT_EQ(plan_flow(0, 0).flow_class, FlowClass::kIdle);
+  EXPECT_EQ(plan_flow(1, 1).flow_class, FlowClass::kRegular);
+}
+
 TEST_F(ProducerDistributorTest, FurtherRootsAreWithdrawnOnlyIfEveryPeerHasLostItsSymbols) {
   now += 1s;
   for (StreamLink& link : state.links) link.sent_symbol_count = link.peer_status.retry_count = 1;
