@@ -11,8 +11,7 @@ using ChunkSet = boost::dynamic_bitset<>;
 
 /// A pass requests the short IDs of a set of chunks, which wait for their match.
 /// - A match hashes the whole pool, so replies are collected until they are worth it. Rationale:
-/// the
-///   pool grows with a backlog, and the work per block must not.
+///   the pool grows with a backlog, and the work per block must not.
 /// - While much of the block is missing and the pool changes, one chunk is matched as a sample. If
 ///   the pool supplies it, another pass follows. Rationale: a ledger refills the pool after a
 ///   restart.

@@ -15,11 +15,9 @@ enum class SaveActivity {
 };
 
 /// - In PoolLogMode::kAuto, the log is active while the recent blocks, or the pool's growth since
-/// the
-///   latest one, would wait for their block files. Rationale: it doubles the disk's writes.
+///   the latest one, would wait for their block files. Rationale: it doubles the disk's writes.
 /// - A deferred block file precedes the log's appends, and neither starts during a save. Each runs
-/// in
-///   short jobs, one at a time. A disk that cannot keep up therefore stops logging first.
+///   in short jobs, one at a time. A disk that cannot keep up therefore stops logging first.
 /// - A block is refused references while the deferred blocks exceed a limit, which bounds memory.
 class PoolLogScheduler {
  public:

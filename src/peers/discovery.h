@@ -14,7 +14,7 @@ namespace blockrelay {
 ///   because ranks are public.
 /// - Replaces an outbound peer that fails its audit.
 /// - Closes surplus outbound links, and those in reserve slots, so that the network keeps free
-/// slots for new nodes.
+///   slots for new nodes.
 /// - Measures the RTT of further nodes over short links, and dials one for a low-latency slot only
 ///   if it is clearly nearer. Rationale: every accepted link starts a synchronisation at both ends.
 /// - Redials the peers whose outbound links have timed out, and adds or replaces a random link

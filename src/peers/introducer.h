@@ -12,9 +12,9 @@ namespace blockrelay {
 /// - Such a link takes an inbound slot at both ends and evicts nobody. Rationale: any node of the
 ///   walk can choose its result, so it must not replace the links that discovery chooses.
 /// - A node that offers a link cannot verify the address, so it sends it only five packets of one
-/// byte.
+///   byte.
 /// - A node behind a symmetric NAT or without UDP forwards introductions, but neither requests nor
-/// accepts any. journal/open-network.md has the measurements.
+///   accepts any. journal/open-network.md has the measurements.
 class Introducer {
  public:
   /// The references must outlive this object.

@@ -15,9 +15,8 @@ namespace blockrelay {
 ///   instead of at each. Only the number of requesting subnets raises that limit. Rationale: slots
 ///   are scarce only if those outnumber the reachable ones, and a party cannot invent subnets.
 /// - A node on TCP asks until it has min_peer_count peers, but beyond kSufficientPeerCount uses
-/// only
-///   the grant of a node that is far nearer than all of them. Rationale: each of its blocks takes
-///   about seven round trips of slow start, and the nodes that it can reach are mostly full.
+///   only the grant of a node that is far nearer than all of them. Rationale: each of its blocks
+///   takes about seven round trips of slow start, and the nodes that it can reach are mostly full.
 /// - An operator's max_inbound_peer_count leaves no reserve.
 class ReserveSlots {
  public:

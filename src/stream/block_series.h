@@ -8,13 +8,11 @@ namespace blockrelay {
 /// A single block spends surplus symbols and uneven loads to save round trips. Blocks that keep the
 /// uplinks busy cannot afford either, so they form a series, which shares a SegmentSequence.
 /// - Each block of one producer's chain adds its nominal duration to two leaky buckets. The chain
-/// is
-///   dense while the slower one is not empty, or most peers lack the previous block. The faster one
-///   is the producer's backlog.
+///   is dense while the slower one is not empty, or most peers lack the previous block. The faster
+///   one is the producer's backlog.
 /// - A dense chain becomes a series once that backlog has grown over several blocks, and until it
-/// is
-///   empty. Rationale: a series takes longer for one block, and each change between the two costs a
-///   pause.
+///   is empty. Rationale: a series takes longer for one block, and each change between the two
+///   costs a pause.
 /// - It also does, for a fixed time, once a single stream is late at the producer's peers.
 ///   Rationale: the nominal duration omits surplus symbols, further roots, uneven trees and faults.
 /// - The producer announces a member without precomputed trees. A relay takes any such block of a

@@ -9,8 +9,8 @@ namespace blockrelay {
 
 /// An object starts once a job has built its manifest.
 /// - Segments start in their order, and only shortly before the uplink can send them. Rationale:
-/// each
-///   stream costs every node statuses and memory while it waits, but must have its routes in time.
+///   each stream costs every node statuses and memory while it waits, but must have its routes in
+///   time.
 /// - A seal waits for its first segment, because its peers would otherwise fetch its block.
 class PublishQueue {
  public:
