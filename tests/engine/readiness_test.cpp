@@ -24,6 +24,18 @@ class ReadinessTest : public testing::TestWithParam<std::size_t>, public TestNet
     return peer;
   }
 
+  /// Returns a node that cannot save, and whose peer lists the headers of chain.
+  TestNode& start_full_peer(const std::vector<BlockPtr>& chain) {
+    std::vector<SignedHeader> headers;
+    for (const BlockPtr& block : chain) headers.push_back(*block);
+    TestNode& full_peer = start_new_node();
+    full_peer.store.failure = MemoryStore::Failure::kAppend;
+    full_peer.engine->add_peer(get_time(),
+                               {start_header_peer(headers).get_node_id(), "127.0.0.1", 1});
+    advance_time(3s);
+    return full_peer;
+  }
+
   /// Returns a ready node whose storage rate limit admits no block after a producer's burst.
   TestNode& start_limited_node(std::initializer_list<const TestNode*> peers) {
     TestNode& node = create_node(peers);
@@ -338,13 +350,7 @@ TEST_P(ReadinessTest, HeadersCrossAFullDisk) {
 
 TEST_P(ReadinessTest, FullDiskWithTooManyHeadersCausesNoDenial) {
   const auto chain = make_chain(HeaderTree::kMaxUnsavedCountPerPeer + kMaxLogCredit, {}, 0);
-  std::vector<SignedHeader> headers;
-  for (const BlockPtr& block : chain) headers.push_back(*block);
-  TestNode& full_peer = start_new_node();
-  full_peer.store.failure = MemoryStore::Failure::kAppend;
-  full_peer.engine->add_peer(get_time(),
-                             {start_header_peer(headers).get_node_id(), "127.0.0.1", 1});
-  advance_time(3s);
+  TestNode& full_peer = start_full_peer(chain);
   TestNode& node = start_new_node({&full_peer});
   TestNode& distant_node = start_new_node({&node});
   EXPECT_FALSE(run_until_ready(node, 90s));
@@ -356,13 +362,7 @@ TEST_P(ReadinessTest, FullDiskWithTooManyHeadersCausesNoDenial) {
 
 TEST_P(ReadinessTest, MutualVotersBehindAFullDiskCauseNoDenial) {
   const auto chain = make_chain(HeaderTree::kMaxUnsavedCountPerPeer + 2 * kMaxLogCredit, {}, 0);
-  std::vector<SignedHeader> headers;
-  for (const BlockPtr& block : chain) headers.push_back(*block);
-  TestNode& full_peer = start_new_node();
-  full_peer.store.failure = MemoryStore::Failure::kAppend;
-  full_peer.engine->add_peer(get_time(),
-                             {start_header_peer(headers).get_node_id(), "127.0.0.1", 1});
-  advance_time(3s);
+  TestNode& full_peer = start_full_peer(chain);
   const auto nodes = create_line(3);
   configure_peer(*nodes.front(), full_peer);
   for (TestNode* node : nodes) start_node(*node);
