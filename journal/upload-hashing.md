@@ -41,6 +41,23 @@ wake more threads.
 
 Taking the IDs from the pool was not built. It needs a second index by contents, and six cache misses for each transaction cost about as much as its hash. Handles exist for that.
 
-## What stands in the way
+The call is now within 7 ms of its share of the cores. The remaining 40 ms go away only with handles, a draft, or a higher priority than the ledger's.
 
-The call is within 7 ms of its share of the cores. The remaining 40 ms go away only with handles, a draft, or a higher priority than the ledger's.
+## A large handle list
+
+On 96 machines, the first header of 256 MB by handles took 238, 166 and 77 ms in three blocks. A segment's header names the size of the list, and an unknown handle must fail the request before
+any segment. So the whole request and every length precede the first segment. The node also loaded every ID then, and wrote 28 MB of memory that no reservation covered.
+
+These are CPU times from samples of three blocks each, with 1.2 million handles and 5% zeros, at a load average of 60.
+
+| Change, each on top of the last | Lookups, ms | Memory written before the first segment, MB |
+| --- | --- | --- |
+| Before | 34 and 44 on a quieter host | 85, of which 28 fresh |
+| Each segment loads its own IDs, and the handles, the offsets and the 5% use reserved memory | 68 to 70; 58% of the samples waited for the length, in a small page | 47 |
+| **The handle's slot has the length** | **42 to 49** | **42** |
+
+The first change alone gained nothing on one host, whose memory was warm: 100 against 99 ms until the receiver had the header. Both gave 101 (90 to 114) against 115 (114 to 126), in one run of three
+blocks each. Their gain on fresh memory was not measured.
+
+Of the remaining time, the upload takes 45 ms at a third of the cores, the lookups 30, and the first segment and its manifest 25. Looking up the handles while the 5% arrive could hide the lookups. It
+was not built, because a slow client would then keep a snapshot of the whole pool alive, and a ledger's own block has few such transactions.

@@ -29,6 +29,23 @@ BlockBody receive_transaction_list(HttpExchange& exchange, std::size_t max_bytes
   }
 }
 
+/// Unlike read_body_part, this takes no page faults. Its memory is at most 64 times what has
+/// arrived.
+PageBuffer receive_handles(HttpExchange& exchange, std::size_t handle_count) {
+  const std::size_t total_bytes = handle_count * sizeof(PoolHandle);
+  const SharedBytes first_part = exchange.read_body_part(total_bytes / 64);
+  std::size_t offset = first_part.bytes.size();
+  if (offset == total_bytes / 64) {
+    PageBuffer handles = PageBuffer::allocate_recycled(total_bytes);
+    std::copy_n(first_part.bytes.data(), offset, handles.data());
+    for (std::size_t byte_count = 1; offset < total_bytes && byte_count > 0; offset += byte_count)
+      byte_count = exchange.read_body(handles.get_span().subspan(offset));
+    if (offset == total_bytes) return handles;
+  }
+  throw InputError(
+      fmt::format("handle_count={} exceeds the {} bytes that remain", handle_count, offset));
+}
+
 BlockBody receive_handle_list(ApiRequest& request, const SegmentHandler& handle_segment) {
   HttpExchange& exchange = request.exchange;
   request.get_parameter("pool_epoch");
@@ -37,17 +54,11 @@ BlockBody receive_handle_list(ApiRequest& request, const SegmentHandler& handle_
   const std::size_t count = check_range(
       "handle_count", WireReader(prefix.bytes).read_integer<std::uint32_t>("handle_count"), 0,
       kMaxTransactionCount);
-  const SharedBytes handles = exchange.read_body_part(count * sizeof(PoolHandle));
-  if (handles.bytes.size() < count * sizeof(PoolHandle)) {
-    throw InputError(fmt::format("handle_count={} exceeds the {} bytes that remain", count,
-                                 handles.bytes.size()));
-  }
+  const PageBuffer handles = receive_handles(exchange, count);
   const BlockBody transactions = receive_transaction_list(
-      exchange,
-      std::min(kMaxListBytes, max_body_bytes - prefix.bytes.size() - handles.bytes.size()));
+      exchange, std::min(kMaxListBytes, max_body_bytes - prefix.bytes.size() - handles.size()));
   check_pool_epoch(request);
-  return resolve_handle_list(request.relay.get_pool(),
-                             {reinterpret_cast<const PoolHandle*>(handles.bytes.data()), count},
+  return resolve_handle_list(request.relay.get_pool(), handles.get_span<const PoolHandle>(),
                              transactions, handle_segment);
 }
 

@@ -63,7 +63,7 @@ std::function<void()> ListHasher::create_task(std::size_t end_index) {
           task_ids = std::span(ids).subspan(first_index),
           task_roots = std::span(roots).subspan(chunk_index, chunk_count)] {
     hash_list_entries(list, offsets, task_ids);
-    if (!task_roots.empty()) compute_chunk_root_batch(task_ids, task_roots);
+    if (!task_roots.empty()) compute_chunk_roots_into(task_ids, task_roots);
   };
 }
 

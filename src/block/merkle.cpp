@@ -49,16 +49,21 @@ bool verify_chunk_roots(const Header& header, std::span<const Hash> chunk_roots)
          compute_merkle_root(chunk_roots) == header.transaction_root;
 }
 
-void compute_chunk_root_batch(std::span<const Hash> transaction_ids, std::span<Hash> chunk_roots) {
-  BLOCKRELAY_CHECK(chunk_roots.size() <= kMaxBatchChunkCount &&
-                   transaction_ids.size() == chunk_roots.size() * kChunkTransactionCount);
+void compute_chunk_roots_into(std::span<const Hash> transaction_ids, std::span<Hash> chunk_roots) {
+  BLOCKRELAY_CHECK(chunk_roots.size() == get_chunk_count(transaction_ids.size()));
   std::array<Hash, kMaxBatchChunkCount * kChunkTransactionCount / 2> buffer;
-  std::span<const Hash> nodes = transaction_ids;
-  while (nodes.size() > chunk_roots.size()) {
-    const std::span<Hash> parents = std::span(buffer).first(nodes.size() / 2);
-    compute_sha256_pairs(kInteriorPrefix, std::exchange(nodes, parents), parents);
+  while (const std::size_t count =
+             std::min(kMaxBatchChunkCount, transaction_ids.size() / kChunkTransactionCount)) {
+    std::span<const Hash> nodes = transaction_ids.first(count * kChunkTransactionCount);
+    transaction_ids = transaction_ids.subspan(nodes.size());
+    while (nodes.size() > count) {
+      const std::span<Hash> parents = std::span(buffer).first(nodes.size() / 2);
+      compute_sha256_pairs(kInteriorPrefix, std::exchange(nodes, parents), parents);
+    }
+    std::ranges::copy(nodes, chunk_roots.begin());
+    chunk_roots = chunk_roots.subspan(count);
   }
-  std::ranges::copy(nodes, chunk_roots.begin());
+  if (!transaction_ids.empty()) chunk_roots.front() = compute_merkle_root(transaction_ids);
 }
 
 void hash_list_entries(ByteSpan list, std::span<const std::uint32_t> offsets, std::span<Hash> ids) {

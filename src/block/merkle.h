@@ -39,8 +39,8 @@ std::vector<Hash> compute_chunk_roots(std::span<const Hash> transaction_ids);
 
 /// Fills the 16 lanes of the widest hash kernel at every level of the trees.
 constexpr std::size_t kMaxBatchChunkCount = 16;
-/// transaction_ids has one whole chunk for each of at most kMaxBatchChunkCount chunk_roots.
-void compute_chunk_root_batch(std::span<const Hash> transaction_ids, std::span<Hash> chunk_roots);
+/// Like compute_chunk_roots, on the calling thread and without an allocation.
+void compute_chunk_roots_into(std::span<const Hash> transaction_ids, std::span<Hash> chunk_roots);
 
 /// Hashes consecutive transactions into ids. offsets has the position in list of each one's length
 /// prefix, followed by the end of the last.

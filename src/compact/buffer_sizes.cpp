@@ -46,7 +46,10 @@ std::vector<std::size_t> estimate_buffer_sizes(BlockSize size, std::size_t pool_
   std::vector<std::size_t> sizes{capacity * sizeof(Hash), capacity * sizeof(void*)};
   sizes.insert(sizes.end(), size.list_bytes / kMaxSegmentBytes, kMaxSegmentBytes / 20);
   sizes.insert(sizes.end(), kConcurrentSegmentCount, kMaxSegmentBytes);
-  if (is_producer) sizes.push_back(std::min(size.list_bytes, kReservedUploadBytes));
+  // The second has the transactions of a handle list, all of which precede its first segment.
+  if (is_producer)
+    sizes.insert(sizes.end(),
+                 {std::min(size.list_bytes, kReservedUploadBytes), size.list_bytes / 20});
   std::ranges::copy(ShortIdIndex::estimate_buffer_sizes(pool_count), std::back_inserter(sizes));
   const std::vector<std::size_t> temporary_sizes = estimate_temporary_sizes(
       {kMaxSegmentBytes, size.transaction_count * kMaxSegmentBytes / size.list_bytes});

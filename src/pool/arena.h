@@ -10,10 +10,11 @@ namespace blockrelay {
 
 /// Append-only storage of fixed capacity. IDs grow upward from the start of one buffer and
 /// transactions downward from its end, so that any mix of sizes fills it.
-/// Thread safety: get_segment may run concurrently with one thread that calls anything.
+/// Thread safety: get_segment, get_id and get_transaction may run concurrently with one thread that
+/// calls anything.
 class PoolArena : public std::enable_shared_from_this<PoolArena> {
  public:
-  static constexpr unsigned kBoundaryField = 1, kHandleField = 2, kLogField = 4;
+  static constexpr unsigned kBoundaryField = 1, kHandleField = 2, kLogField = 4, kIdField = 8;
 
   static std::size_t get_entry_bytes(ByteSpan transaction) {
     return sizeof(Hash) + transaction.size();
@@ -53,10 +54,10 @@ class PoolArena : public std::enable_shared_from_this<PoolArena> {
     return {buffer_.data() + boundaries_[index + 1], buffer_.data() + boundaries_[index]};
   }
   PoolHandle get_handle(std::uint32_t index) const { return handles_[index]; }
-  /// Loads the ID and the selected other fields. Each of those costs a TLB miss.
+  /// Loads the selected fields. Each but the ID costs a TLB miss.
   template <unsigned kFields>
   [[gnu::always_inline]] void prefetch_entry(std::uint32_t index) const {
-    prefetch_line(&get_id(index));
+    if constexpr ((kFields & kIdField) != 0) prefetch_line(&get_id(index));
     if constexpr ((kFields & kBoundaryField) != 0) prefetch_line(&boundaries_[index]);
     if constexpr ((kFields & kHandleField) != 0) prefetch_line(&handles_[index]);
     if constexpr ((kFields & kLogField) != 0) prefetch_line(&log_states_[index]);

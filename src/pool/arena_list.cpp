@@ -5,6 +5,7 @@ namespace {
 
 /// One huge page.
 constexpr std::size_t kMaxArenaBytes = 2 << 20;
+static_assert(kMaxArenaBytes / (sizeof(Hash) + 1) <= UINT16_MAX, "EntryLocation::index");
 /// The index slots of this many entries fit in the L1 cache.
 constexpr std::size_t kMaxMoveCount = 128;
 

@@ -10,10 +10,14 @@ namespace blockrelay {
 struct EntryLocation {
   /// Zero in a null location.
   std::uint32_t arena_number = 0;
-  std::uint32_t index = 0;
+  std::uint32_t index : 16 = 0;
+  /// 0, or the transaction's length. It saves a publish call a TLB miss for each handle.
+  std::uint32_t cached_length : 16 = 0;
 
   explicit operator bool() const { return arena_number != 0; }
-  bool operator==(const EntryLocation&) const = default;
+  bool operator==(const EntryLocation& other) const {
+    return arena_number == other.arena_number && index == other.index;
+  }
 };
 
 struct EntryMove {

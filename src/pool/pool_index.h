@@ -43,7 +43,9 @@ class PoolIndex {
   // These two require that the table has key with location.
   void erase_entry(std::uint64_t key, EntryLocation location);
   void move_entry(std::uint64_t key, EntryLocation location, EntryLocation new_location) {
-    slots_[find_slot(key, location)].location = new_location;
+    EntryLocation& stored_location = slots_[find_slot(key, location)].location;
+    new_location.cached_length = stored_location.cached_length;
+    stored_location = new_location;
   }
   /// Releases memory if the table is sparse. Throws std::bad_alloc.
   void shrink_table();

@@ -114,7 +114,7 @@ class TransactionPool::State {
           if (location && arenas_.get_id(location) != keys[index])
             location = find_entry(keys[index]);
         }
-        read_entry(index, location ? &arenas_.get_arena(location) : nullptr, location.index);
+        read_entry(index, location ? &arenas_.get_arena(location) : nullptr, location);
       }
     };
     const std::lock_guard index_lock(index_mutex_);
@@ -231,11 +231,13 @@ class TransactionPool::State {
   template <unsigned kFields, typename Key>
   LocationGroup prefetch_entries(std::span<const Key> keys) const {
     const PoolIndex& index = std::is_same_v<Key, Hash> ? id_index_ : handle_index_;
+    // The index has only a prefix of each ID.
+    constexpr unsigned kAllFields = kFields | (std::is_same_v<Key, Hash> ? PoolArena::kIdField : 0);
     for (const Key& key : keys) index.prefetch_slot(get_index_key(key));
     LocationGroup locations;
     for (auto location = locations.begin(); const Key& key : keys) {
       *location = index.find_entry(get_index_key(key));
-      if (*location) arenas_.get_arena(*location).prefetch_entry<kFields>(location->index);
+      if (*location) arenas_.get_arena(*location).prefetch_entry<kAllFields>(location->index);
       ++location;
     }
     return locations;
@@ -248,7 +250,8 @@ class TransactionPool::State {
 
   void check_unused_handles(std::span<const PoolHandle> handles, std::span<const Hash> ids) const {
     visit_groups(0, handles.size(), [&](std::size_t begin, std::size_t count) {
-      const LocationGroup locations = prefetch_entries<0>(handles.subspan(begin, count));
+      const LocationGroup locations =
+          prefetch_entries<PoolArena::kIdField>(handles.subspan(begin, count));
       for (std::size_t index = begin; index < begin + count; ++index) {
         const EntryLocation location = locations[index - begin];
         if (location && arenas_.get_id(location) != ids[index])
@@ -278,6 +281,7 @@ class TransactionPool::State {
     }
     if (handle == 0) return;
     arenas_.get_arena(location).set_handle(location.index, handle);
+    location.cached_length = transaction.size() <= UINT16_MAX ? transaction.size() : 0;
     handle_index_.insert_entry(handle, location);
     result.evicted_count += evict_oldest_entries(max_bytes_);
   }
@@ -432,15 +436,20 @@ std::size_t TransactionPool::evict_if_nearly_full(std::span<const Hash> ids) {
 }
 
 PoolSnapshot TransactionPool::find_transactions(std::span<const PoolHandle> handles,
-                                                std::span<ByteSpan> transactions,
-                                                std::span<Hash> ids) const {
-  BLOCKRELAY_CHECK(transactions.size() == handles.size() && ids.size() == handles.size());
+                                                std::span<const PoolArena*> arenas,
+                                                std::span<std::uint32_t> entry_indexes,
+                                                std::span<std::uint32_t> lengths) const {
+  BLOCKRELAY_CHECK(arenas.size() == handles.size() && entry_indexes.size() == handles.size() &&
+                   lengths.size() == handles.size());
   PoolSnapshot owner;
-  state_->read_entries<PoolArena::kBoundaryField>(
+  state_->read_entries<0>(
       handles,
-      [&](std::size_t index, const PoolArena* arena, std::uint32_t entry_index) {
-        transactions[index] = arena != nullptr ? arena->get_transaction(entry_index) : ByteSpan();
-        if (arena != nullptr) ids[index] = arena->get_id(entry_index);
+      [&](std::size_t index, const PoolArena* arena, EntryLocation location) {
+        arenas[index] = arena;
+        entry_indexes[index] = location.index;
+        lengths[index] = location.cached_length;
+        if (lengths[index] == 0 && arena != nullptr)
+          lengths[index] = arena->get_transaction(location.index).size();
       },
       &owner);
   return owner;
@@ -449,8 +458,8 @@ PoolSnapshot TransactionPool::find_transactions(std::span<const PoolHandle> hand
 void TransactionPool::find_handles(std::span<const Hash> ids, std::span<PoolHandle> handles) const {
   BLOCKRELAY_CHECK(handles.size() == ids.size());
   state_->read_entries<PoolArena::kHandleField>(
-      ids, [&](std::size_t index, const PoolArena* arena, std::uint32_t entry_index) {
-        handles[index] = arena != nullptr ? arena->get_handle(entry_index) : 0;
+      ids, [&](std::size_t index, const PoolArena* arena, EntryLocation location) {
+        handles[index] = arena != nullptr ? arena->get_handle(location.index) : 0;
       });
 }
 
@@ -468,8 +477,8 @@ void TransactionPool::find_log_sequences(std::span<const Hash> ids,
   for (std::size_t begin = 0; begin < ids.size(); begin += kMaxBatchCount) {
     state_->read_entries<PoolArena::kLogField>(
         ids.subspan(begin, std::min(kMaxBatchCount, ids.size() - begin)),
-        [&](std::size_t index, const PoolArena* arena, std::uint32_t entry_index) {
-          sequences[begin + index] = arena != nullptr ? arena->get_log_sequence(entry_index) : 0;
+        [&](std::size_t index, const PoolArena* arena, EntryLocation location) {
+          sequences[begin + index] = arena != nullptr ? arena->get_log_sequence(location.index) : 0;
         });
   }
 }

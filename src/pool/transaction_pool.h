@@ -6,6 +6,8 @@
 
 namespace blockrelay {
 
+class PoolArena;
+
 /// The bookkeeping charged for each transaction: its ID, its offset and its hash table slot.
 constexpr std::size_t kPoolEntryOverheadBytes = 80;
 /// Charged in addition for a handle and its hash table slot.
@@ -74,11 +76,13 @@ class TransactionPool {
   /// that are less useful than the oldest ones.
   std::size_t evict_if_nearly_full(std::span<const Hash> ids);
 
-  /// Sets transactions[i] and ids[i] for handles[i]; an unknown or zero handle gets an empty span.
-  /// The result owns the bytes. Uses several cores.
+  /// Sets element i of the outputs for handles[i]; an unknown or zero handle gets zeros. Reads only
+  /// the index. The result owns the arenas, whose IDs and transactions any thread may read. Uses
+  /// several cores.
   [[nodiscard]] PoolSnapshot find_transactions(std::span<const PoolHandle> handles,
-                                               std::span<ByteSpan> transactions,
-                                               std::span<Hash> ids) const;
+                                               std::span<const PoolArena*> arenas,
+                                               std::span<std::uint32_t> entry_indexes,
+                                               std::span<std::uint32_t> lengths) const;
   /// Sets handles[i] to the handle of ids[i], or to zero. Uses several cores.
   void find_handles(std::span<const Hash> ids, std::span<PoolHandle> handles) const;
 

@@ -35,5 +35,32 @@ TEST(HandleList, ResolvesToTheBodyOfTheListWithTheBytesThatThePoolLacks) {
       [&] { resolve_handles(pool, handles, [](std::size_t) { return ByteSpan(); }); }, "length=0"));
 }
 
+// The pool's index has the lengths up to 65,535.
+TEST(HandleList, ResolvesLongTransactionsInSegments) {
+  TestRandom random(1);
+  std::vector<Bytes> transactions = make_random_transactions(random, 700, 65'534, 65'537);
+  transactions.emplace_back(kMaxTransactionBytes);
+  const BlockPtr block = make_test_block(transactions);
+  std::vector<PoolHandle> handles(transactions.size());
+  std::iota(handles.begin(), handles.end(), 1);
+  TransactionPool pool(1 << 30);
+  pool.add_transactions(parse_transaction_list(block->body.get_list()), handles);
+  handles[300] = 0;
+
+  std::size_t index = 0;
+  const BlockBody body = resolve_handle_list(
+      pool, handles, make_test_block(std::span(transactions).subspan(300, 1))->body,
+      [&](const ListSegment& segment) {
+        for (std::size_t offset = 0; offset < segment.body.get_transaction_count(); ++offset) {
+          const ByteSpan transaction = segment.body.get_transaction(offset);
+          EXPECT_EQ(Bytes(transaction.begin(), transaction.end()), transactions.at(index));
+          EXPECT_EQ(segment.body.transaction_ids[offset], block->body.transaction_ids[index++]);
+        }
+      });
+  EXPECT_EQ(index, transactions.size());
+  EXPECT_EQ(body.offsets, block->body.offsets);
+  EXPECT_EQ(body.chunk_roots, block->body.chunk_roots);
+}
+
 }  // namespace
 }  // namespace blockrelay

@@ -7,6 +7,7 @@
 
 #include "block/merkle.h"
 #include "block/transaction_list.h"
+#include "pool/arena.h"
 #include "pool/transaction_pool.h"
 #include "tests/support/blocks.h"
 #include "tests/support/errors.h"
@@ -77,18 +78,21 @@ void expect_equal_handles(const TransactionPool& pool, const ReferencePool& refe
                           std::span<const Hash> issued_ids) {
   std::vector<PoolHandle> handles(issued_ids.size()), found_handles(issued_ids.size());
   std::iota(handles.begin(), handles.end(), 1);
-  std::vector<ByteSpan> transactions(handles.size());
-  std::vector<Hash> ids(handles.size());
-  const PoolSnapshot owner = pool.find_transactions(handles, transactions, ids);
+  std::vector<const PoolArena*> arenas(handles.size());
+  std::vector<std::uint32_t> entry_indexes(handles.size()), lengths(handles.size());
+  const PoolSnapshot owner = pool.find_transactions(handles, arenas, entry_indexes, lengths);
   pool.find_handles(issued_ids, found_handles);
   for (std::size_t index = 0; index < handles.size(); ++index) {
     const PoolHandle current_handle = reference.get_handle(issued_ids[index]);
     ASSERT_EQ(found_handles[index], current_handle);
-    ASSERT_EQ(transactions[index].empty(), current_handle != handles[index]);
-    if (transactions[index].empty()) continue;
-    ASSERT_EQ(ids[index], issued_ids[index]);
+    ASSERT_EQ(lengths[index] == 0, current_handle != handles[index]);
+    ASSERT_EQ(lengths[index] == 0, arenas[index] == nullptr);
+    if (lengths[index] == 0) continue;
+    const ByteSpan transaction = arenas[index]->get_transaction(entry_indexes[index]);
+    ASSERT_EQ(lengths[index], transaction.size());
+    ASSERT_EQ(arenas[index]->get_id(entry_indexes[index]), issued_ids[index]);
     ASSERT_TRUE(
-        std::ranges::equal(transactions[index], reference.entries.at(ids[index])->transaction));
+        std::ranges::equal(transaction, reference.entries.at(issued_ids[index])->transaction));
   }
 }
 
