@@ -155,3 +155,52 @@ Processes shared three cores with their ledger and the emulator, which were 69 t
 
 During a recovery the other nodes' worst block took 0.8 to 2.8 s at scale 2, against 0.8 s with 0.5.0, and up to 4.5 s with three nodes at scale 1, whose producer's uplink was
 full. That misses the target of 1.1 times; the cause was not traced. The run with 9.7 s had a ledger that was up to 2.8 s late, which led to the early sample. The ledger of the long run kept its pool within 12 blocks.
+
+## Third round: a recovery's effect on the other nodes
+
+### Why recovery was slow on three cores
+
+Five processes on six cores recovered from a kill in 3.1, 3.5 and 3.2 s, and from a wipe in 6.2, 4.1 and 3.7 s, so the earlier misses needed a slow host. One later run
+reproduced them with 16.6 s. In it, a tmpfs wrote 250 MB/s instead of 3 GB/s, and the ledger took 0.4 s instead of 0.08 s to send one block's transactions. That is the chain's
+interval, so the restarted node's pool stayed 4 to 6 s behind the chain, and its tip followed its pool. The ledgers of the other nodes were 2 s late too. A relay cannot replace
+that pool: the peers' spare uplinks supplied 19 MB/s, or 0.6 blocks per second. **A node recovers only as fast as its ledger sends its pool faster than the chain runs.**
+
+The testnet could not show any of this, because its restarted nodes never got the missed blocks' transactions. `resends_pool` now sends them.
+
+### Why the others slowed down
+
+A trace of the producer's roots and of its peers' confirmations showed three causes.
+
+1. **The fetch used up the link's fair share.** The returning node then got its symbols only when no other link could send, and so did its subtree.
+2. **A dead peer stayed a root.** The other stripes completed each block before the producer's stall timeout, so it recorded no failure. The peer's other neighbours did. After
+   the restart the producer gave it a quarter of the stripes, they ignored its offers, and no peer confirmed those stripes for a second.
+3. **Trees were not repaired during a dense chain.** Each stream postponed the next round, which left one in 2 s, but the producer used a changed tree after the time of sixteen
+   normal rounds. Two stripes then reached nobody in every block. With a backlog's exact limits, t95 stayed above 1 s for ten blocks.
+
+The table has the other nodes' t95 in ms during the recovery, as median / worst. It is simulated at 89 MB/s, with a peer of the producer killed for 3 s and no pool sent again.
+Without a fault t95 is 295 to 417 ms. The worst values include 360 ms for which the testnet held back one block to fill the restarted pool.
+
+| Variant | 5 nodes, seeds 1 and 2 | 24 nodes, seeds 1 and 2 |
+| --- | --- | --- |
+| Before | 773 / 1,216; 498 / 1,559 | 559 / 927; 562 / 918 |
+| A: bulk messages leave half of a link's credit to its symbols | 503 / 1,143; 489 / 1,423 | 528 / 954; 559 / 1,031 |
+| A, and bulk gets a sixteenth of a contended uplink instead of a fifth | 509 / 1,146; 488 / 1,315 | 568 / 944; 531 / 998 |
+| A, and a root without a status has failed (2) | 521 / 853; 398 / 796 | 442 / 804; **904 / 1,238** |
+| A and 2, and a node that catches up claims a sixteenth of its uplink | 521 / 853; 403 / 796 | 435 / 804; 929 / 1,242 |
+| A and 2, and no postponed rounds in a dense chain (3) | 530 / 855; 396 / 802 | 443 / 810; 448 / 820 |
+| **2 and 3, and a separate budget for bulk messages (1)** | 526 / 907; 403 / 1,014 | 458 / 804; 459 / 827 |
+
+A was slightly faster than the separate budget, but it starves a fetch on any link whose symbols exceed its share, and the fetch is the guarantee. Change 2 alone exposed cause 3.
+It also exposed a draft that waited behind the symbols for silent roots, which now get only idle uplink. On five processes, the others' worst block after the restart fell from
+1.24, 1.34 and 1.21 s to 0.83 and 0.66 s; the third run was the one with the slow host, at 2.95 s. Recovery took as long as before.
+
+With 1,000 simulated nodes, a block every 0.4 s and two killed peers of the producer, t95 rose to 2.7 s in both versions, and then on to 4.8 s only in the old one. The producer's
+uplink was full; that run preceded the new [start of a series](series-start.md).
+
+**What stands in the way.** Without one of its four peers, a producer's block takes 1.1 to 1.5 times as long even while nobody fetches. Each change of a root also suspends the trees for 0.65 s.
+
+### A restart during a large block
+
+A node that is killed during a 256 MB block loads its pool from the log while it already fetches. It matches that partial pool, and fetches 24 to 52% of the block instead of 5%.
+[Waiting for the restoration](../experiments/restoration_wait) fetched only the 5%. With one core beside two busy threads, however, it held the block 5.1 and 8.0 s after the
+restart, against 5.4 and 5.3 s: the restoration alone took 2.4 and 3.3 s, and the match and the verification 2 to 4 s. Processor time is the limit there, so the change was not kept.
