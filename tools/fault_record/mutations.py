@@ -198,7 +198,6 @@ def create_mutations(baseline: Model) -> dict[str, Mutation]:
         "block_rejected without a rejection": (reads, set_error(410, "block_rejected")),
         "ancestor of the head is rejected": (None, set_fields(status=200)),
         "descendant of a rejected block is served": (select_errors("block_rejected"), serve_block),
-        "descendant is served although": (select_errors("block_rejected"), serve_block),
         "rejected block is published": (select_entries("publish", status=409), accept_publish),
         "rejected block is served": (select_errors("block_rejected"), serve_block),
         "block_pruned without a prune": (reads, set_error(410, "block_pruned")),

@@ -1,13 +1,10 @@
 """Rules for reading and publishing blocks."""
 
-from ..model import Model, State
+from ..model import Model
 from ..record import HANDLE_ERRORS, RESOURCE_FAULTS, Entry, get_error_code
 
 # A started node waits at least this long for a configured peer before it ends its catch-up.
 MIN_CATCH_UP_TIMEOUT_S = 9
-ANCESTOR_SEARCH_TIMEOUT_S = 5
-# The faults during which a node may get no header from its peers.
-UNREACHABLE_FAULTS = RESOURCE_FAULTS | {"pause", "partition", "one_way_partition"}
 
 
 def check_reads(model: Model) -> None:
@@ -61,32 +58,6 @@ def check_contents(model: Model, entry: Entry) -> None:
         model.check_rule("served header is wrong", is_correct, entry)
 
 
-def are_ancestors_available(model: Model, entry: Entry, state: State) -> bool:
-    """Returns whether peers without faults held the blocks between entry's and the rejected one.
-
-    That applies to the time in which the node searched, before it first held entry's block.
-    """
-    intervals = model.held_intervals[entry["node"], entry["generation"], entry["block_id"]]
-    held_time = min(end for _, end in intervals)
-    search = {**entry, "start": held_time - ANCESTOR_SEARCH_TIMEOUT_S, "end": held_time}
-    if model.list_faults(search) & UNREACHABLE_FAULTS or not all(
-        model.is_rejected(entry["block_id"], other) for other in model.list_states(search)
-    ):
-        return False
-    queries = [
-        {**search, "node": name, "generation": model.get_generation(name, held_time)}
-        for name in model.peers[entry["node"]]
-        if not model.list_faults({**search, "node": name}, ANCESTOR_SEARCH_TIMEOUT_S)
-    ]
-    block_id = model.blocks[entry["block_id"]]["parent_id"]
-    while block_id not in state["rejected_ids"]:
-        is_indexed = model.was_delivered(search, block_id)
-        if not is_indexed and not any(model.must_be_held(query, block_id) for query in queries):
-            return False
-        block_id = model.blocks[block_id]["parent_id"]
-    return True
-
-
 def check_served_block(model: Model, entry: Entry) -> None:
     block_id, states = entry["block_id"], model.list_states(entry)
     is_rejected = all(block_id in state["rejected_ids"] for state in states)
@@ -96,12 +67,6 @@ def check_served_block(model: Model, entry: Entry) -> None:
         for state in states
     )
     model.check_rule("descendant of a rejected block is served", not is_descendant, entry)
-    # The previous rule also reports the known issue, in which no peer has a connecting header.
-    model.check_rule(
-        "descendant is served although the peers hold its ancestors",
-        not is_descendant or not are_ancestors_available(model, entry, states[0]),
-        entry,
-    )
     is_pruned = all(model.chain.get_height(block_id) < state["min_prune"] for state in states)
     model.check_rule("pruned block is served", not is_pruned, entry)
     if entry["kind"] == "header" and model.was_delivered(entry, block_id):
