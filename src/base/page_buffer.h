@@ -75,16 +75,18 @@ void release_recycled_memory(void* address, std::size_t byte_count) noexcept;
 template <typename Value>
 struct RecyclingAllocator {
   using value_type = Value;
+  // NOLINTNEXTLINE(bugprone-sizeof-expression): Value may be a pointer.
+  static constexpr std::size_t kValueBytes = sizeof(Value);
 
   RecyclingAllocator() = default;
   template <typename Other>
   explicit RecyclingAllocator(const RecyclingAllocator<Other>&) {}
 
   Value* allocate(std::size_t count) {
-    return static_cast<Value*>(allocate_recycled_memory(count * sizeof(Value)));
+    return static_cast<Value*>(allocate_recycled_memory(count * kValueBytes));
   }
   void deallocate(Value* values, std::size_t count) {
-    release_recycled_memory(values, count * sizeof(Value));
+    release_recycled_memory(values, count * kValueBytes);
   }
   bool operator==(const RecyclingAllocator&) const = default;
 };
