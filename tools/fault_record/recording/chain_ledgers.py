@@ -92,11 +92,11 @@ class Ledgers:
 
     def _send_draft(self, node: Node, block_id: str, chunks: list[Chunk]) -> str:
         """Returns the publish call's parameter, or an empty string if a request failed."""
-        cluster = self.cluster
-        path = f"/v1/drafts?height={cluster.chain.get_height(block_id)}"
-        if not (
-            draft_id := cluster.record_call("draft", node, "POST", path)["reply"].get("draft_id")
-        ):
+        cluster, height = self.cluster, self.cluster.chain.get_height(block_id)
+        entry = cluster.record_call(
+            "draft", node, "POST", f"/v1/drafts?height={height}", height=height
+        )
+        if not (draft_id := entry["reply"].get("draft_id")):
             return ""
         entry = cluster.record_call(
             "append",

@@ -38,9 +38,17 @@ def check_height_listing(model: Model, entry: Entry) -> None:
     block_id, reply = entry["block_id"], entry["reply"]
     held_ids = {block["block_id"] for block in reply["blocks"]}
     pending_ids = set(reply.get("pending_ids", []))
+    height = model.chain.get_height(block_id)
+    # Until its header has arrived, a drafted block is pending at its draft's height.
+    draft_nodes = {
+        draft["node"] for draft in model.entries_by_kind["draft"] if draft["height"] == height
+    }
+    drafted_ids = {
+        call["block_id"] for call in model.entries_by_kind["publish"] if call["node"] in draft_nodes
+    }
     is_correct = held_ids.isdisjoint(pending_ids) and all(
-        model.blocks.get(other_id, {}).get("height") == model.chain.get_height(block_id)
-        for other_id in held_ids | pending_ids
+        model.blocks.get(other_id, {}).get("height") == height
+        for other_id in held_ids | (pending_ids - drafted_ids)
     )
     model.check_rule("height lists a wrong block", is_correct, entry)
     if model.must_be_held(entry, block_id) and not model.was_damaged(entry, block_id):
