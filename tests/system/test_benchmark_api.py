@@ -21,7 +21,7 @@ def test_benchmark_reports_every_operation():
 
 
 def test_handle_benchmark_reports_both_formats_and_clients():
-    assert len(list_operations("benchmark_handles.py")) == 9
+    assert len(list_operations("benchmark_handles.py")) == 11
 
 
 def test_python_ledger_benchmark_reports_every_stage():
