@@ -18,6 +18,12 @@ text format itself; the output of an idle node was byte for byte the same. A sta
 
 No Docker engine was available. `docker compose config` accepts the compose file, and a test runs the image's command in a `chroot`.
 
+## A trial under systemd
+
+A fresh Debian 12 from `debootstrap` ran in QEMU without a network. The package was installed and its service enabled, and an unprivileged user started the static archive with that service as its seed. Blocks of 32 and 64 MB
+arrived by the stream with equal bytes, also after a restart, a SIGKILL and a reinstallation. The unit's sandbox refused nothing that the log shows, and `apt purge` kept the data. The trial found [one bug](tcp-fallback.md#a-seed-that-is-already-a-peer).
+Emulation makes its times meaningless.
+
 ## The chain name
 
 Allowing only ASCII is shortest, but would stop every chain with a correct Persian or accented name. Normalising would change the ID of existing chains. ICU's spoof

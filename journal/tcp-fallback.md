@@ -44,6 +44,12 @@ The limit is the rank: in a network that is a minute old, only 3 to 10% of the p
 The trace also showed far links that time out between two rounds of slow start. Adding a TCP link's RTT to the stream's timeouts was tried on 250 nodes, 20 of them on TCP, and six blocks. In one of the three rules it gained
 nothing. In all three, the mean fell from 506 to 473 ms, but the slowest node, which has no near peer, went from 1,202 to 1,273 ms. That node decides the class's t95, so the change was dropped.
 
+## A seed that is already a peer
+
+The package's trial in a virtual machine showed a link that was replaced every 10 s, and then the false warning `several nodes use one node.key`. A node with fewer than three peers keeps dialling a seed whose ID it
+does not know. If that seed had become its peer by another dial, the UDP dial was skipped, counted as unanswered, and was repeated over TCP. A link now remembers the addresses at which such dials have
+reached its node, for both protocols. That also ends the alternation between the two addresses of a dual-stack seed.
+
 ## A party on TCP
 
 No node passes on the address of a TCP client, so nobody learns how many identities its subnet has. With 300 peer managers and 16 dense subnets, a relaying

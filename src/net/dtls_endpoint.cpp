@@ -21,8 +21,17 @@ std::unique_ptr<DtlsSession> create_client_session(const DtlsContext& context,
 
 }  // namespace
 
+bool DtlsEndpoint::is_connected(const SocketAddress& address, const NodeId& node_id) const {
+  if (node_id != kAnyNodeId) return find_link(node_id).has_value();
+  const SocketAddress udp_address{address.ip_address, address.port};
+  return std::ranges::any_of(link_ids_, [&](const auto& entry) {
+    return entry.first == address || entry.first == udp_address ||
+           links_[get_link_index(entry.second)].seed_addresses.contains(udp_address);
+  });
+}
+
 void DtlsEndpoint::dial_peer(TimePoint now, const SocketAddress& address, const NodeId& node_id) {
-  if (node_id == kAnyNodeId ? find_link(address) : find_link(node_id)) return;
+  if (is_connected(address, node_id)) return;
   if (const auto entry = handshakes_.find(address); entry != handshakes_.end()) {
     Handshake& handshake = entry->second;
     if (!handshake.session->is_unanswered_dial() || now - handshake.start_time < kDialRenewalAge) {
@@ -407,6 +416,10 @@ void DtlsEndpoint::add_link(TimePoint now, std::unique_ptr<DtlsSession> session,
     const bool is_recent = now - link.start_time < kAddressChangeInterval;
     address_change_count = 1 + (is_recent ? link.address_change_count : 0);
   }
+  std::set<SocketAddress> seed_addresses;
+  if (const auto link_id = find_link(peer.node_id))
+    seed_addresses = links_[get_link_index(*link_id)].seed_addresses;
+  if (was_any_id_accepted) seed_addresses.insert({address.ip_address, address.port});
   for (const auto link_id : {find_link(peer.node_id), find_link(address)}) {
     if (link_id && links_[get_link_index(*link_id)].session)
       end_link(*link_id, "replaced by a new session");
@@ -422,6 +435,7 @@ void DtlsEndpoint::add_link(TimePoint now, std::unique_ptr<DtlsSession> session,
   link_ids_.emplace_back(address, link_id);  // First, because only this step can fail.
   *link = {std::move(session), now, is_outbound, link_id};
   link->address_change_count = address_change_count;
+  link->seed_addresses = std::move(seed_addresses);
   // The end that dialled is first, so that the two ends do not both start a handshake.
   link->renewal_use_count = max_key_use_count_ / 8 * (is_outbound ? 6 : 7);
   listener_.handle_link_up(link_id, peer);

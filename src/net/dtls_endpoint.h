@@ -82,9 +82,11 @@ class DtlsEndpoint {
         execute_step_(std::move(execute_step)),
         max_key_use_count_(max_key_use_count) {}
 
-  /// Does nothing if node_id has a link, or for kAnyNodeId if address has one. If address has a
-  /// pending handshake other than an unanswered dial of at least kDialRenewalAge, dials only if
-  /// that finds node_id unexpectedly.
+  /// Returns true if node_id has a link. For kAnyNodeId, returns true if a link's node is known to
+  /// have the host and port of address, over either protocol. A dial would replace that link.
+  bool is_connected(const SocketAddress& address, const NodeId& node_id) const;
+  /// Does nothing if is_connected. If address has a pending handshake other than an unanswered dial
+  /// of at least kDialRenewalAge, dials only if that finds node_id unexpectedly.
   void dial_peer(TimePoint now, const SocketAddress& address, const NodeId& node_id);
   /// Notifies the peer. Ignores an unused link_id.
   void close_link(LinkId link_id);
@@ -154,6 +156,8 @@ class DtlsEndpoint {
     TimePoint last_packet_time = start_time;
     /// Consecutive replacements from another address, each within kAddressChangeInterval.
     int address_change_count = 0;
+    /// The UDP form of the addresses at which dials of kAnyNodeId have reached this node.
+    std::set<SocketAddress> seed_addresses;
     /// The key use count at which the next attempt to renew the keys starts.
     std::uint64_t renewal_use_count = 0;
     /// The path that has been challenged with path_nonce.

@@ -198,6 +198,7 @@ bool NetworkDriver::send_packets(std::span<OutgoingPacket> packets) {
 void NetworkDriver::dial_host(const PeerAddress& address, IpProtocol protocol) {
   const auto dial_ip_address = [this, address, protocol](const IpAddress& ip_address) {
     const SocketAddress socket_address{ip_address, address.port, protocol};
+    if (endpoint_.is_connected(socket_address, address.node_id)) return;
     if (socket_.can_send_to(socket_address)) {
       if (socket_address.is_tcp())
         tcp_connections_.dial_address(steady_clock::now(), socket_address);

@@ -16,6 +16,30 @@ TEST_F(DtlsEndpointTest, ConnectsAndCloses) {
   EXPECT_TRUE(server.links.empty());
 }
 
+TEST_F(DtlsEndpointTest, ADialOfASeedDoesNotReplaceItsLink) {
+  // The two servers stand for two addresses of one node.
+  EndpointHost &client = start_host(1), &server = start_host(2);
+  const SocketAddress second_address = start_host(3, server.key).address;
+  server.dial_host(client);
+  deliver_datagrams();
+  const auto dial_seed = [&](const SocketAddress& address, IpProtocol protocol) {
+    client.endpoint.dial_peer(now_, {address.ip_address, address.port, protocol}, kAnyNodeId);
+    const bool has_sent = !queue_.empty();
+    deliver_datagrams();
+    now_ += 10s;
+    return has_sent;
+  };
+  EXPECT_FALSE(dial_seed(server.address, IpProtocol::kTcp));
+  // The first dial of each address reveals its node.
+  EXPECT_TRUE(dial_seed(second_address, IpProtocol::kUdp));
+  EXPECT_TRUE(dial_seed(server.address, IpProtocol::kUdp));
+  for (const IpProtocol protocol : {IpProtocol::kUdp, IpProtocol::kTcp})
+    EXPECT_FALSE(dial_seed(second_address, protocol));
+  client.endpoint.close_all_links();
+  deliver_datagrams();
+  EXPECT_TRUE(dial_seed(second_address, IpProtocol::kUdp));
+}
+
 TEST_F(DtlsEndpointTest, RefusesWrongNodeIdAndWrongProtocol) {
   EndpointHost &server = start_host(1), &client = start_host(2);
   EndpointHost& outdated_client = start_host(3, generate_node_key(), {{}, 1, 1});

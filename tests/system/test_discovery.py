@@ -3,6 +3,7 @@
 import os
 import subprocess
 import sys
+import time
 
 import pytest
 
@@ -44,6 +45,15 @@ def test_node_joins_through_a_name_that_lists_a_stopped_and_a_running_seed(start
     launcher = "unshare", "--mount", "sh", "-ec", "; ".join([*mounts, 'exec "$@"']), "sh", PROGRAM
     newcomer = start_node(launcher=launcher, no_discovery=None, seed=f"seeds.test:{port}")
     newcomer.wait_for_status(peer_count=2, tip_id=seed.publish_block([b"transaction"]))
+
+
+def test_link_to_a_seed_without_a_node_id_lasts(start_node):
+    """The link is not from a dial of the seed, so those dials continue, after 5 s also over TCP."""
+    seed = start_node(no_discovery=None)
+    newcomer = start_node(seed, no_discovery=None, seed=seed.options["listen"])
+    newcomer.wait_for_status(peer_count=1)
+    time.sleep(7)
+    assert "peer disconnected" not in newcomer.read_log()
 
 
 def test_seed_without_discovery_is_refused(node):
