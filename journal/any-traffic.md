@@ -135,6 +135,29 @@ In seed 771066, one node held no further block for 300 s. The simulator was at f
 **The limit** follows its definition, but small blocks and late competitors cannot reach it. It lets every byte take the shortest path, although the producer's uplink sends each byte to only one root.
 It charges nothing for an answer, the disk or a busy core, and lets pools supply a miss without a round trip. It also divides the common misses among all competitors, even if the first is complete before the second starts.
 
+## The worst cases of the search
+
+A regression over 130 conditions gives a base of 1.51 times the limit. Empty pools multiply that by 1.21, widely uneven misses by 1.14, loss by 1.12, competitors by 1.10 and slow machines by 1.07. No single case therefore decides the median, and none of these attempts was kept.
+
+**A later list starts earlier** ([patch](../experiments/schedule_rules/early_competitor.patch)). It requests symbols once the first list is about to end, and only its match waits. These are the two competitors of `capacity-faults.toml` on 60 nodes, without the kill.
+
+| Lead | None | 0.4 s | 0.8 s | From the first list's last announcement |
+| --- | --- | --- | --- | --- |
+| First, second | 2,549, 4,462 | 2,621, 4,329 | 2,746, 4,262 | 2,745, 4,382 |
+
+The second list's manifests arrived 0.35 s sooner, but its matches still ended after 4.0 s. A node computes for 0.62 s per second there, and waits for a core twice as long, so processing probably bounds the 1.5 s after the first block.
+In seed 771043, seven lists follow each other within 1.2 s over uplinks that TCP flows halve. Each needs its own manifest, and the limit of the last is 353 ms.
+
+**A small stream carries an empty pool's whole body,** if a typical uplink sends it in 200 ms. Seed 771126 fell from 3.98 to 3.07. Over it and 15 other such conditions, the mean fell only from 2.16 to 2.13, for 6% more bytes, and any peer could claim that need.
+In that seed an empty pool receives its first transaction after 250 to 390 ms, and its last after 600 to 940. Each request and each retransmission waits in a TCP queue, and the limit counts one such path.
+
+**Uneven misses of segments** have two causes, and both need a fetch or a regeneration of single segments, which is not built.
+
+| Seed | Conditions | t95 / limit | Cause |
+| --- | --- | --- | --- |
+| 77 | 62 MB, 3 to 10% misses that few pools share, producers with 20 Mbit/s | 4.5 | The producer's uplink is full throughout with the highest need. The limit takes nine tenths of that from pools. |
+| 90 | 44 MB, 0 to 63% misses | 3.7 | The producer encodes at most three times its peers' median need. The neediest nodes stop a few percent short at 1.9 s, wait 0.75 s, and fetch those segments without their symbols. |
+
 ## What stands in the way
 
 - **The field** cannot gain more than the 7% of a notice from better parents. A slow producer has to send the smallest need of any node before a holder exists, whereas

@@ -35,6 +35,19 @@ The first change came from a trace. The withholding roots were complete early, s
 
 We had guessed that an old stream's further roots displace the next block. Ending them as soon as a later stream starts gave 8,180 instead of 8,604 at the 20th block, and 2,976 instead of 5,138 without faults. With the series it was worse, 5,749 against 3,935, and was dropped.
 
+## Many faulty roots
+
+Under heavier faults, correct roots time out too, until one peer has all 16 stripes. While any peer has timed out, five stripes at one root now count like a failure. These are the median and the worst block of seed 936.
+
+| Faulty nodes; load | At first | With the changes above | And that limit |
+| --- | --- | --- | --- |
+| A fifth withhold; 43% | 16,411; 35,575 | 3,431; 6,050 | 2,783; 4,204 |
+| A third withhold; 20% | 6,700; 12,685 | 4,363; 10,511 | 3,784; 7,425 |
+| A fifth make false claims; 41% | 10,938; 19,780 | 4,267; 7,287 | 4,037; 6,717 |
+| A fifth corrupt symbols; 41% | 10,916; 20,275 | 2,734; 4,514 | 2,744; 4,514 |
+
+The last column applied the limit even without a timeout. Giving a peer with a failure score at most one stripe took the first two rows to 3,279; 5,084 and 4,420; 9,412, and was dropped.
+
 ## Uneven misses
 
 The producer sends the positions beyond the typical need only when nothing else is left, which in a series is never. The other members' symbols counted as progress, so the needier nodes did not fetch either, and delivered nothing until the series ended.
@@ -63,5 +76,5 @@ Without both in a backlog, the last block takes 3,841, against a limit of 456.
 ## What stands in the way
 
 - **Small blocks** still cost two symbols and two descriptors per stripe, and nine stripes, where six symbols would do.
-- **Withholding roots are tried again after 4 s.** With three of eight, at 43% load, t95 stays between 3 and 4 s.
+- **Withholding roots are tried again after 4 s.** Their failure scores have decayed by then too. If they are three or more of the producer's eight peers, t95 stays above 3 s, and beside false claims it still rose after 30 blocks.
 - **Producers that take turns** form no series. Each waits for its parent, so they cause no backlog in the network, but at 0.35 s per block their chain falls behind its schedule.

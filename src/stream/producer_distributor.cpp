@@ -13,6 +13,10 @@ namespace {
 /// During a backlog, a slow root is usually still relaying the previous block. A further root would
 /// take the uplink from the next block, whose stripes would then stall too (journal/overload.md).
 constexpr Duration kBacklogStallMargin = 300ms;
+/// In a series, so many stripes at one root count like a failure. Otherwise timeouts would leave
+/// all stripes to the last peer without one, which is then too slow as well
+/// (journal/series-start.md).
+constexpr int kSeriesStripesPerFailure = 5;
 
 class ProducerDistributor final : public Distributor {
  public:
@@ -271,6 +275,8 @@ class ProducerDistributor final : public Distributor {
     // Among slow peers, an uplink above the median still counts.
     const double reference_factor =
         std::clamp(state_.uplink_rate / state_.median_uplink_rate, 1.0, kMaxRootUplinkFactor);
+    const bool limits_stripes = state_.segment && state_.segment->series_height &&
+                                std::ranges::any_of(state_.links, &StreamLink::has_timed_out);
     for (StreamLink& link : state_.links) {
       if (link.peer_status.is_complete || has_stripe(link.offered, stripe)) continue;
       const double relative_uplink =
@@ -279,8 +285,10 @@ class ProducerDistributor final : public Distributor {
       const Duration queue_cost = state_.segment ? 0ms : kRootQueueWeight * link.queue_delay;
       const int failure_count =
           std::max<int>(std::popcount(link.failed_stripes), link.sequence_failure_count);
+      const int excess_count =
+          limits_stripes ? std::popcount(link.offered) / kSeriesStripesPerFailure : 0;
       const std::pair cost{
-          failure_count + link.has_timed_out + 2 * link.is_silent,
+          failure_count + link.has_timed_out + 2 * link.is_silent + excess_count,
           link.sequence_queue_ms + get_root_cost_ms(to_milliseconds(link.rtt / 2 + queue_cost),
                                                     std::popcount(link.offered), relative_uplink)};
       if (root != nullptr && cost >= root_cost) continue;

@@ -233,6 +233,15 @@ TEST_F(ProducerDistributorTest, ASegmentsRootIsNoLongerAvoidedOnceItsStripeIsCon
   EXPECT_EQ(get_link(0).failed_stripes, 0);
 }
 
+TEST_F(DistributorTest, TimeoutsInASeriesDoNotLeaveAllStripesToOneRoot) {
+  state.segment = {{}, nullptr, now, now};
+  state.segment->series_height = 1;
+  for (const LinkId link_id : {1, 2, 3}) get_link(link_id).has_timed_out = true;
+  distributor = create_producer_distributor(state);
+  plan_flow(0, 0);
+  EXPECT_EQ(std::popcount(get_link(0).offered), 5);
+}
+
 TEST_F(ProducerDistributorTest, OnlyAMajorityOfRootsExtendsTheManifestDuringTheTransfer) {
   for (const LinkId link_id : {0, 1, 2, 3}) subscribe_to_stripes(link_id, 0xffff);
   EXPECT_LE(plan_flow(0, 0).positions.end, 1.2 * state.expected_position_counts.manifest);

@@ -47,6 +47,14 @@ def test_chain_beside_withholding_nodes_drains_its_backlog(tmp_path):
     assert max(block["t95_ms"] for block in blocks[-3:]) <= 2000
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="faulty roots are tried again")
+def test_chain_beside_a_third_of_withholding_nodes_stays_within_three_seconds(tmp_path):
+    overrides = ["workload.block_interval_s=0.8", "workload.block_count=10"]
+    overrides += ["fault.0.kind=withhold", "fault.0.node_percent=33", "fault.0.block=3"]
+    blocks = simulate_scenario("dense-chain", tmp_path, *overrides, directory="overload")["blocks"]
+    assert max(block["t95_ms"] for block in blocks) <= 3000
+
+
 def test_large_draft_just_before_the_publish_call_delays_no_block(tmp_path):
     overrides = ["network.node_count=12", "workload.block_interval_s=0.6"]
     overrides += ["workload.block_bytes=200_000_000", "workload.transaction_count=100_000"]
