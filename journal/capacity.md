@@ -74,6 +74,42 @@ A throwaway model without transport takes 0.6 s per run, and chose the weights: 
 
 In the simulator, windows of 360, 450 and 600 ms were 2, 6 and 10% slower than 280. Starting the timeouts at the sixth whole stripe gained as much as the 400 ms, and cost 8 to 13% under `crash`.
 
+## The start of a list
+
+A trace of 200 nodes at 81dad78 showed that receivers get 96% of the mean uplink from 0.8 s on, but lose 360 ms before, of which the paths explain 170. The producer had announced
+seven segments after 250 ms, so parents were chosen before any load was known, and the first segment of 8 MB needed up to 950 ms.
+
+**Wrong guess:** that the idle uplinks needed more offers. A window of 400 ms during the first 0.5 s was 75 ms slower.
+
+Two designs of 32 runs on 250 nodes each set half of 13 switches ([patch](../experiments/schedule_rules/list_start.patch)). The second started from the first's two gains.
+Cells are each switch's effect on the mean t95.
+
+| Switch | First, ±8 | Second, ±13 |
+| --- | --- | --- |
+| A lead of 300 ms instead of 450 (chosen); 200 | -23 | +9 |
+| A window of 160 ms for the first 0.5 s (175 chosen); 110 ms; for 0.9 s | -18 | +30; +17 |
+| A common stripe's penalty of 700 ms instead of 450; 280 (300 chosen) | +28 | -13 |
+| A window of 210 ms throughout | -2 | |
+| All nodes request exactly their need, for 1.4% fewer bytes | -3 | -18 |
+| Unrequested symbols for no segment; for 40 MB; within 190 ms of the root | +49 | +7; +18 |
+| A surplus for the last 12 MB instead of 25; 50 MB | +28 | -6 |
+| A final surplus of 4% of the manifest; 3% of the body | +4; +3 | -2 |
+| A slow uplink's penalty of 700 ms instead of 450; 300 | +14 | +10 |
+| Ticks of 8 ms; lower path weights for symbols, for offers | -7; +2, +8 | +5 |
+| Five forced offers of a root | | +21 |
+
+The three chosen changes together, paired with 81dad78 on other seeds:
+
+| Case | Nodes | Blocks | Before | Change |
+| --- | --- | --- | --- | --- |
+| `capacity` | 600 | 8 | 2,785; worst 2,924 | -57 ± 21; worst 2,824 |
+| `targets/128-mb` | 300 | 2 | 1,266 | -29 ± 45 |
+| 128 MB under `crash`; `withhold` | 100 | 3 each | 1,764; 1,872 | -50 ± 33; -45 ± 19 |
+| 128 MB under `false-claims` | 100 | 6 | 1,914 | +2 ± 24 |
+| `operators`, 130 MB | 64 | 6 | 2,244 | **+10 ± 9** |
+
+Exact requests with a surplus for 50 MB gained 24 ms more in the first row, within its noise. Exact requests alone gave back 20 to 30 ms under `crash` and `withhold`, and were not kept.
+
 ## A chain as one sequence
 
 At 0.2 s per block, the producer sent 1.1 times the manifest and 1.3 times the body, and the standing trees needed 0.235 s per block. Such blocks now join a `SegmentSequence`, without a change of the wire.

@@ -11,17 +11,21 @@ constexpr Duration kSegmentTickInterval = 12ms;
 // Offers and send order.
 /// The producer announces a segment this long before its uplink can send it. A shorter lead leaves
 /// the answers to the offers on the critical path; a longer one chooses parents by older loads.
-constexpr Duration kSegmentLead = 450ms;
+constexpr Duration kSegmentLead = 300ms;
 /// A relay promises no more than it sends in this time. A shorter window leaves it idle
 /// while offers are unanswered; a longer one lets a slow relay queue what a fast one could send.
 constexpr Duration kOfferWindow = 250ms;
+/// Replaces that for this long after a list's first announcement. All relays start with an empty
+/// window, so those near the roots would take too many subscribers (journal/capacity.md).
+constexpr Duration kInitialOfferWindow = 175ms;
+constexpr Duration kInitialOfferDuration = 500ms;
 /// An uplink counts as at most this multiple of the median, so a false claim gains little.
 constexpr double kMaxRelativeUplinkBonus = 1.2;
 /// The rank that a peer loses with each multiple of the median uplink that it has less.
 constexpr Duration kSlowUplinkPenalty = 450ms;
 /// The rank that an offer loses if all peers have its stripe. Higher values spread a new stripe
 /// sooner, and leave the last peers of an old one waiting.
-constexpr Duration kCommonStripePenalty = 450ms;
+constexpr Duration kCommonStripePenalty = 300ms;
 /// A root offers its stripe to so many peers even if its window is full.
 constexpr int kMinRootOfferCount = 3;
 /// A root's uplink counts as at most this multiple of the median, and as at most the producer's.

@@ -184,7 +184,10 @@ void SegmentSequence::update_due_times(TimePoint now, bool awaits_competitor) {
 
 double SegmentSequence::compute_offer_budget() {
   const StreamState& state = members_.back().get_state();
-  const double window = state.uplink_rate * to_seconds(kOfferWindow) / kSymbolWireBytes;
+  const bool is_starting = tick_time_ < state.segment->tick_origin + kInitialOfferDuration;
+  const double window = state.uplink_rate *
+                        to_seconds(is_starting ? kInitialOfferWindow : kOfferWindow) /
+                        kSymbolWireBytes;
   for (const Member& member : members_) {
     for (const StreamLink& link : member.get_state().links)
       get_peer(link.link_id).unsent_symbol_count += count_unsent_symbols(member.get_state(), link);

@@ -1,6 +1,7 @@
 // In which order a list of segments is offered, and when it waits for a competing block.
 #include <gtest/gtest.h>
 
+#include "stream/segment_parameters.h"
 #include "stream/stream_table.h"
 #include "tests/support/stub_transport.h"
 
@@ -59,7 +60,8 @@ TEST_F(SegmentOrder, OffersEveryStripeBeforeTheFurtherCopiesOfAny) {
   state.path_latencies.fill(10ms);
   for (StreamLink& link : state.links) link.rtt = 20ms + link.link_id * 1ms;
   state.path_latencies[0] = 2ms;
-  table.update_order(now);
+  // The initial window has room for fewer offers than there are stripes.
+  table.update_order(now + kInitialOfferDuration);
   const auto count_offers = [&](std::uint32_t stripe) {
     return std::ranges::count_if(
         state.links, [&](const StreamLink& link) { return has_stripe(link.offered, stripe); });
@@ -81,6 +83,25 @@ TEST_F(SegmentOrder, PeerWithAFullWindowGetsNoOfferAndLeavesTheOthersTheirs) {
   table.update_order(now);
   EXPECT_EQ(state.links.front().offered, 0);
   EXPECT_NE(state.links.back().offered, 0);
+}
+
+TEST_F(SegmentOrder, OfferWindowGrowsAfterTheListsStart) {
+  add_links(8);
+  StreamState& state = add_segment(0, 100);
+  state.expected_position_counts = {40, 100};
+  state.accepted_stripes = state.geometry.get_all_stripes();
+  state.path_latencies.fill(10ms);
+  const auto count_offers_after = [&](Duration duration) {
+    table.update_order(now + duration);
+    int offer_count = 0;
+    for (const StreamLink& link : state.links) offer_count += std::popcount(link.offered);
+    return offer_count;
+  };
+  // The first tick leaves room, because one peer occupies only a share of the window.
+  count_offers_after(0ms);
+  const int initial_count = count_offers_after(100ms);
+  EXPECT_EQ(count_offers_after(400ms), initial_count);
+  EXPECT_GT(count_offers_after(500ms), initial_count);
 }
 
 TEST_F(SegmentOrder, NewSegmentKnowsThePeersLatestUplinksAndQueues) {
