@@ -158,6 +158,32 @@ In that seed an empty pool receives its first transaction after 250 to 390 ms, a
 | 77 | 62 MB, 3 to 10% misses that few pools share, producers with 20 Mbit/s | 4.5 | The producer's uplink is full throughout with the highest need. The limit takes nine tenths of that from pools. |
 | 90 | 44 MB, 0 to 63% misses | 3.7 | The producer encodes at most three times its peers' median need. The neediest nodes stop a few percent short at 1.9 s, wait 0.75 s, and fetch those segments without their symbols. |
 
+## Pushes past a queue
+
+At 81dad78, a field node received about 3,200 symbols and used 1,950. A trace on 200 nodes gave the rest: 680 body symbols after the completion, 390 manifest symbols after the decoding, and 180 earlier
+duplicates. 490 per node were pushed on links with a queue, and single nodes behind a TCP flow received 4,000 duplicates, because their completion waits in that queue too.
+
+Cells are the paired changes of the mean t95 and of the wire ratio, with blocks 2 s apart. The variants are in a [patch](../experiments/schedule_rules/list_start.patch).
+
+| Variant | Field, 150 nodes, 30 blocks: 837; 1.50 | Field, 300 nodes, 40 blocks: 921; 1.51 | Its 5 MB, 150 nodes, 24 blocks: 371; 4.05 | `tcp`, 60 nodes, 16 blocks: 983; 1.53 |
+| --- | --- | --- | --- | --- |
+| No push on a link with a grant | +4 ± 5; 0.00 | | | |
+| No push past a queue | +19 ± 11; -0.06 | | | |
+| Only the four nearest stripes | +13 ± 9; -0.04 | | | |
+| Only past a queue from before the stream | +3 ± 4; 0.00 | | | |
+| Only past half a round trip of queue | | +12 ± 6; -0.03 | | |
+| Only for the nominal duration | | +2 ± 6; -0.02 | +8 ± 2; -0.71 | +16 ± 11; -0.03 |
+| **For 30 ms more** (chosen) | | | **+4 ± 2**; -0.71 | +4 ± 12; -0.03 |
+
+With round trips of 10 to 60 ms, 5 MB changed by +2 ± 3 and -0.37. Both small cases also lost 99% of their downlink drops. A grant comes too late: it needs the queue that the pushes cause.
+
+A design of 32 runs on 130 nodes found no gain above its error of 3 ms in any of these: needy peers first, a smaller share for holders, a manifest redundancy of 1.25, a slower
+manifest extension, a path weight of 4, three quarters of the offer budget, and rare stripes first.
+
+The last twentieth of the field's nodes need 7 to 9% of the body. Those with 50 Mbit/s have a full line from about 400 ms on, and finish after 850 to 1,050 ms. The slowest blocks that were traced had
+a producer with a low rate or a late header. On 120 nodes, 6 of 43 nodes beside a TCP flow took it for constant traffic within six blocks, and then paced at as little as half of their estimate.
+Disabling that estimate gained 2 ± 3 ms in the field and 13 ± 10 in `tcp`, so it was left alone.
+
 ## What stands in the way
 
 - **The field** cannot gain more than the 7% of a notice from better parents. A slow producer has to send the smallest need of any node before a holder exists, whereas

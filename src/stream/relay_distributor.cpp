@@ -67,6 +67,9 @@ class RelayDistributor final : public Distributor {
         state_.get_waiting_end_time() != kDistantPast) {
       return links;
     }
+    // Such a peer's completion waits in the queue too, so all its neighbours would send it
+    // everything.
+    if (now > state_.start_time + state_.get_nominal_duration() + kPushMargin) return links;
     // A delay that all links have is this node's own.
     const Duration own_delay =
         std::ranges::min_element(state_.links, {}, &StreamLink::queue_delay)->queue_delay;

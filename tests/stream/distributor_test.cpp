@@ -72,6 +72,15 @@ TEST_F(DistributorTest, APeerBehindAQueueGetsEveryStripeThatItHasNotRoutedOnIdle
   EXPECT_THROW(plan_flow(0, 0), std::logic_error);
 }
 
+TEST_F(DistributorTest, APeerBehindAQueueGetsUnrequestedSymbolsOnlyForTheNominalDuration) {
+  state.path_latencies.fill(kPushLatency);
+  get_link(0).queue_delay = 80ms;
+  now += state.get_nominal_duration() + kPushMargin;
+  EXPECT_EQ(plan_flow(0, 0).flow_class, FlowClass::kIdle);
+  now += 1ms;
+  EXPECT_THROW(plan_flow(0, 0), std::logic_error);
+}
+
 TEST_F(DistributorTest, NoSymbolFollowsAnOfferToAPeerThatWillBeCompleteFirst) {
   get_link(0).offered = 1;
   get_link(0).first_status_time = now;
