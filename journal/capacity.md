@@ -108,6 +108,8 @@ The three chosen changes together, paired with 81dad78 on other seeds:
 | 128 MB under `false-claims` | 100 | 6 | 1,914 | +2 ± 24 |
 | `operators`, 130 MB | 64 | 6 | 2,244 | **+10 ± 9** |
 
+On 1,000 nodes, with the seeds 870001 to 870004 and f649a7ad as the base, `capacity` went from 2,793 to 2,756, with all eight blocks faster, and `capacity-faults` from 3,085 to 3,058.
+
 Exact requests with a surplus for 50 MB gained 24 ms more in the first row, within its noise. Exact requests alone gave back 20 to 30 ms under `crash` and `withhold`, and were not kept.
 
 ## A chain as one sequence
