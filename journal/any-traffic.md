@@ -175,7 +175,7 @@ Cells are the paired changes of the mean t95 and of the wire ratio, with blocks 
 | Only for the nominal duration | | +2 ± 6; -0.02 | +8 ± 2; -0.71 | +16 ± 11; -0.03 |
 | **For 30 ms more** (chosen) | | | **+4 ± 2**; -0.71 | +4 ± 12; -0.03 |
 
-With round trips of 10 to 60 ms, 5 MB changed by +2 ± 3 and -0.37. Both small cases also lost 99% of their downlink drops. A grant comes too late: it needs the queue that the pushes cause.
+On 1,000 nodes, six field blocks changed by -1 ± 3 and -0.01. With round trips of 10 to 60 ms, 5 MB changed by +2 ± 3 and -0.37. Both small cases also lost 99% of their downlink drops. A grant comes too late: it needs the queue that the pushes cause.
 
 A design of 32 runs on 130 nodes found no gain above its error of 3 ms in any of these: needy peers first, a smaller share for holders, a manifest redundancy of 1.25, a slower
 manifest extension, a path weight of 4, three quarters of the offer budget, and rare stripes first.
