@@ -145,7 +145,8 @@ last 0.1 s are a sixth of that block, and pools lack half of them, so the limit 
 | 24 nodes, nothing drafted | 3,557 | |
 | 30%; 50%; 95% | 8,811; 3,916; 4,605 | 3,350; 3,234; 3,218 |
 | 300 nodes, 50%, the fresh seed 4410 | 5,705 | 3,738 |
-| 40 nodes, that seed, nothing drafted | | 3,687 |
+| 1,000 nodes, the fresh seed 4411: nothing drafted; 50% | | 4,348; 4,194 |
+| 40 nodes, seed 4410, nothing drafted | | 3,687 |
 | 50%, with a tenth killed; withholding | 5,142; 5,711 | 3,463; 3,878 |
 | 50%, two competitors | 13,720, 12,971 | 7,237, 5,793 |
 | 50%, reordered | 3,895 | 3,895 |
