@@ -199,6 +199,15 @@ uplink was full; that run preceded the new [start of a series](series-start.md).
 
 **What stands in the way.** Without one of its four peers, a producer's block takes 1.1 to 1.5 times as long even while nobody fetches. Each change of a root also suspends the trees for 0.65 s.
 
+### Fetches of a backlog's waiting blocks
+
+At twice the sustainable load, four processes on 50 Mbit/s carried 62 MB/s of a possible 77, and started a fetch for nearly every block. The stage times of consecutive blocks
+showed that all those fetches began at one instant: the completion of an earlier block. Its child had just received its first symbols, so its rate looked like a stall. The later
+blocks counted as supplied only through their parents, and followed. Their streams still completed them, but their short IDs had taken up to a fifth of the producer's uplink.
+
+A stream now has 300 ms from its parent's completion. The same case in the simulator rose from 62 to 77 MB/s, without a fetch. If the parent's stream fails, its descendants
+are still fetched at once, so a catch-up does not pay that time for each block.
+
 ### A restart during a large block
 
 A node that is killed during a 256 MB block loads its pool from the log while it already fetches. It matches that partial pool, and fetches 24 to 52% of the block instead of 5%.

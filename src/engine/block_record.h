@@ -43,6 +43,8 @@ struct BlockRecord {
   bool awaits_download = false;
   /// The stream was supplying the block, or its parent, at poll_time.
   bool is_supplied = false;
+  /// The last poll_time at which that held for the parent, unless its stream has failed since.
+  TimePoint parent_supply_time = kDistantPast;
   /// The received symbols as of poll_time, until the block has a reservation.
   std::size_t symbol_bytes = 0;
   /// The latest supply, fetched data, completed job or new holder, plus the time since then during

@@ -20,6 +20,9 @@ constexpr Duration kSlowStreamDuration = 1s;
 /// Without a holder, a fetch can use only the chunks of peers that are fetching too. It starts
 /// after a gap in the supply that is longer than a round trip; a shorter one would duplicate bytes.
 constexpr Duration kCutThroughFetchDelay = 300ms;
+/// After its parent's completion, a stream has this long to reach its rate. A fetch that starts
+/// too early also starts those of all later blocks, whose short IDs take a fifth of the uplink.
+constexpr Duration kTurnTimeout = 300ms;
 /// Bounds the harm of a Propagation that never completes. Exceeds the time for a store-and-forward
 /// protocol to send a nominal block to 12 peers at 50 Mbit/s.
 constexpr Duration kMaxSupplyDuration = 90s;
@@ -71,6 +74,7 @@ void BlockTracker::start_assembly(TimePoint now, Record& record, HeaderSource so
   record.symbol_bytes = 0;
   record.awaits_download = record.is_supplied = false;
   record.progress_time = record.poll_time = now;
+  record.parent_supply_time = kDistantPast;
   set_state(record, State::kAssembling);
   push_action(StartAssembly{record.summary.header});
   for (const LinkId link_id : record.holders)
@@ -115,9 +119,10 @@ bool BlockTracker::handle_supply(TimePoint now, const BlockId& block_id, const S
                               parent->get_header().height < record.get_header().height;
   if (follows_parent && record.holders.empty())
     record.progress_time = std::max(record.progress_time, parent->progress_time);
+  if (follows_parent) record.parent_supply_time = parent->is_supplied ? now : kDistantPast;
+  const bool awaits_turn = supply.has_stream && now < record.parent_supply_time + kTurnTimeout;
   record.is_supplied =
-      (supply.is_supplying || (supply.has_stream && follows_parent && parent->is_supplied)) &&
-      now - summary.start_time < kMaxSupplyDuration;
+      (supply.is_supplying || awaits_turn) && now - summary.start_time < kMaxSupplyDuration;
   record_fetch_time(record, supply.fetch_time);
   if (!record.has_reservation()) {
     charge_budget(record, -1);

@@ -228,6 +228,28 @@ TEST_F(TrackerTest, ComposedBlockNeedsTheBudgetOfAnAnnouncedOne) {
   EXPECT_EQ(submit_block(block), Outcome::kRefused);
 }
 
+TEST_F(TrackerTest, WaitingStreamsAreNotFetchedWhileTheNextOneTakesItsTurn) {
+  const std::vector<BlockPtr> chain = announce_chain(3);
+  offer_held_blocks({chain[1], chain[2]});
+  const auto poll_waiting_streams = [&](Duration interval) {
+    now += interval;
+    for (const std::size_t index : {1, 2}) {
+      tracker.handle_supply(now, chain[index]->block_id, {.has_stream = true});
+      run_update();
+    }
+  };
+  poll_supply(chain[0], /*is_supplying=*/true);
+  poll_waiting_streams(2s);
+  verify_block(chain[0]);
+  finish_save(chain[0]);
+  poll_waiting_streams(200ms);
+  for (const std::size_t index : {1, 2})
+    EXPECT_FALSE(assemblies.at(chain[index]->block_id).is_fetching) << "index=" << index;
+  poll_waiting_streams(200ms);
+  for (const std::size_t index : {1, 2})
+    EXPECT_TRUE(assemblies.at(chain[index]->block_id).is_fetching) << "index=" << index;
+}
+
 TEST_F(TrackerTest, AnnouncedBlocksObtainMemoryLowestFirst) {
   const std::vector<BlockPtr> chain = announce_chain(5);
   for (const std::size_t index : {4, 3, 2, 0, 1})
