@@ -158,6 +158,21 @@ full. That misses the target of 1.1 times; the cause was not traced. The run wit
 
 ## Third round: a recovery's effect on the other nodes
 
+### The regression tests on 0.5.0
+
+Each test was copied to the source of 0.5.0, with that version's names for the fetch's modes, and failed there.
+
+| Limit of 0.5.0 | Test | Result on 0.5.0 |
+| --- | --- | --- |
+| The ninth block in progress | `NoBlockOfALongBurstIsRefused` | Fails |
+| Eviction of the awaited block's transactions | `test_full_pool_keeps_the_transactions_of_a_missing_block`, in its first form | No other transaction is evicted first |
+| A fixed fetch priority | `CompetitorsShareThePeersAndOvertakeAHigherBlock`, `MatchesAgainWhenThePoolHasGrown` | 270 ms instead of 80; 7.5 MB instead of 4.3 |
+| A scan of the pool per batch | `HashesALargePoolOnlyOnceOrTwicePerBlock` | 12 scans |
+| Stale estimates around a hub | `NineTenthsOfTheSinglePeerNodesThatStartTogetherFindTheirRates` | 46 of 100 Mbit/s |
+| The storage rate | `DefaultsAdmitAnyRateUntilTheDiskIsNearlyFull` | Fails |
+
+The load of a hub's network thread has no test, and was not measured again.
+
 ### Why recovery was slow on three cores
 
 Five processes on six cores recovered from a kill in 3.1, 3.5 and 3.2 s, and from a wipe in 6.2, 4.1 and 3.7 s, so the earlier misses needed a slow host. One later run
