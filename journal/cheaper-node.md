@@ -93,3 +93,17 @@ Every target is missed, and the last row is a regression: its wire ratio rose fr
 - In the stand-in, the fifth percentile of the uplink estimates fell from 0.99 of the true rate to 0.19. The two
   large scenarios together take 46% more CPU time. In a profile of an earlier build, the network threads stayed
   busy between start-up and the first block, probably with repeated probes.
+
+## Version 0.6.0
+
+The stand-in with 130 nodes on five saturated cores and blocks 6 s apart, in alternating runs of the seeds 380431 to 380433:
+
+| | 0.5.0 | 4f56df9b |
+| --- | --- | --- |
+| CPU time per node and block, ms; the roofline is 30 | 39.7, 44.4, 41.0 | 44.8, 47.0, 41.1 |
+| Median t95, ms | 1,374, 1,442, 1,237 | 1,407, 1,509, 1,321 |
+| Worst t95, ms | 1,394, 1,554, 1,613 | 1,518, 1,657, 1,429 |
+| Iterations of the network loops, thousands | 387, 344, 401 | 671, 667, 671 |
+| Fifth percentile of the uplink estimates over the true rate | 1.00, 1.00, 1.00 | 0.36, 0.83, 1.00 |
+
+So the CPU time is 6% higher and the median t95 5%. The further iterations do not grow with the idle time; their cause was not traced, nor that of the low estimates. The pool log stayed off.

@@ -28,6 +28,9 @@ then has 3.5 ms of CPU time, but takes 8, because a preempted thread waits for t
 
 Each batch had ended with a wait for a preempted helper. Sixteen chunks also fill the hash kernel's lanes at every level of the trees. The change removed a thread.
 
+**The gain is smaller on a quieter host.** With the fresh seed 380420, 81dad78 against 4f56df9b, the receiver had the header after 48 and 44 ms, and verified the block after 115 and 111. By handles, it was
+36 and 32, and 102 and 100. That is a tenth of the 56 ms by which the machines missed their target.
+
 | Rejected, each against the row above in the same runs | Until the signed header | The receiver has the header | It has verified the block |
 | --- | --- | --- | --- |
 | A time slice of 1 ms for the request's thread | +1 | -2 | -4 |
