@@ -130,6 +130,8 @@ It left fewer correct majorities than on 0.5.0. The wrong guess was that the res
 | (Public nodes make no offers) | 86% | 81% | 91% |
 | **They make none once they have 8 peers** | **84%** | **80%** | **92%** |
 
+The released code has 86, 78 and 91%, on these and on three fresh seeds. One node of 210 is half a point.
+
 One walk tries up to four nodes, and a link may start four walks per second, so the party found each free slot first. The earlier trial of this rule had used the party that advertises its
 addresses, whose links come mostly from the correct nodes' own dials. That party now leaves 53 and 43% instead of 40 and 38%, and one on TCP 95 to 99% instead of 82 to 87%.
 The join time of 1,000 peer managers, as p95 on two seeds, went from 9.5 and 12 s to 6.3 and 9.3 s with 70% unreachable, and from 4.3 and 4.1 s to 4.6 and 5.7 s with 90%.

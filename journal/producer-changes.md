@@ -37,6 +37,9 @@ Both objections to the larger buffer have a bound: all links share it, and the r
 | 200 | 552, 636, 722 | 466, 644, 770 | 378, 508, 564 |
 | 500 | 856, 958, 1,022 | 996, 1,100, 1,840 | 714, 844, 894 |
 
+On four processes, a new key that was 100 ms late cost about 285 and 320 ms at the second and third hop, and now costs 100. A key that is removed and added again, while its precomputed trees exist, still costs 220:
+the second hop gets most of the manifest one round trip late. That cause was not traced.
+
 A later key gains too, because the kept symbols are not sent again. The cost is that a node which never gets the key withholds its stripes for 200 ms longer, like a silent one.
 
 ## The change
