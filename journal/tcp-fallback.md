@@ -39,6 +39,8 @@ within 100 ms. The trials for low-latency slots never helped, because the public
 | Before | 1,168, 1,429, 663, 1,291, 1,256 |
 | **Nearer peers** | 1,116, 981, 762, 1,246, 989 |
 
+Three fresh seeds of the released code have medians of 1,113, 980 and 1,271 ms, and 5 of their 15 blocks exceed 1,200 ms, the worst with 1,457. The class has about 40 nodes there, so its t95 is that of its second or third slowest.
+
 The limit is the rank: in a network that is a minute old, only 3 to 10% of the public nodes open their reserve to a given subnet. A higher limit for TCP would give each party two more links per node, and was not built.
 
 The trace also showed far links that time out between two rounds of slow start. Adding a TCP link's RTT to the stream's timeouts was tried on 250 nodes, 20 of them on TCP, and six blocks. In one of the three rules it gained
