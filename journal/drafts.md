@@ -152,4 +152,6 @@ last 0.1 s are a sixth of that block, and pools lack half of them, so the limit 
 | 50%, reordered | 3,895 | 3,895 |
 | 32 MB: `draft`, `draft-reordered`, `draft-private`, and a draft in the last 0.6 s | | Within 2% |
 
+Three alternating runs on six processes with 50 Mbit/s confirmed it, with 128 MB of which half was drafted: 5,405, 3,532 and 5,109 ms before, 3,027, 3,237 and 3,228 after, and 3,423, 3,434 and 3,394 without a draft.
+
 A reordered list is matched with the parts but does not wait for them, so the parts that are still in transit are wasted.

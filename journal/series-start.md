@@ -72,6 +72,7 @@ Without both in a backlog, the last block takes 3,841, against a limit of 456.
 | --- | --- |
 | `overload/sustained.toml` at 128 MB/s with seed 936, 100 blocks | 1,037; 1,622, against 1,718; 5,039 before |
 | 1,000 nodes at 133 MB/s, 30 blocks; a tenth killed at the 11th, and a tenth withholding from the 17th (seed 4401) | 1,958; 2,125, and level from the 11th on |
+| 16 processes on four cores, a block every 0.45 s, a quarter withholding; three alternating runs with fresh seeds | 1,037; 2,244 and 550; 1,132 and 508; 1,313, against 8,944; 18,893 and 2,325; 5,630 and 1,271; 2,019 before |
 
 ## What stands in the way
 
