@@ -184,6 +184,27 @@ The last twentieth of the field's nodes need 7 to 9% of the body. Those with 50 
 a producer with a low rate or a late header. On 120 nodes, 6 of 43 nodes beside a TCP flow took it for constant traffic within six blocks, and then paced at as little as half of their estimate.
 Disabling that estimate gained 2 ± 3 ms in the field and 13 ± 10 in `tcp`, so it was left alone.
 
+## Links, shapes and bytes against version 0.5.0
+
+`tools/measure_targets.py` ran both versions on 200 modelled nodes, with the same seeds from 880001. The new one is 79114901. Cells are the median and the worst value.
+
+| Row | 0.5.0 | Now | Target |
+| --- | --- | --- | --- |
+| `flood`, t95 over its reference | 1.08; 1.35 | **1.14; 1.39** | 1.5 |
+| `jitter`; `ordered-jitter`; `token-bucket`: the worst | 0.97; 1.09; 1.00 | 0.90; 1.11; 0.99 | 1.15 |
+| `tcp` | 2.67; 2.89 | 2.64; 2.71 | 2.2: missed |
+| `block-shapes`, the worst t95 over the floor | 4.26 | 2.41 | 1.8: missed |
+| Wire ratio, 32 MB with trees; without | 1.04; not run | 1.03; 1.13 | 1.5 |
+| 12 MB with trees; without | 1.26; not run | **1.54**; 1.83 | Missed |
+| 5 MB with trees; without | 1.89; not run | **2.85**; 3.02 | Missed |
+| 1 MB with 30% misses; 100% | 3.6; 1.83 | 2.1; 1.34 | Missed; met |
+| 32 MB of 8 transactions with 5% misses; of 100 | 2.61; 1.67 | **3.49; 1.82** | Missed |
+| `jitter`; `ordered-jitter`; `tcp` | 1.63; 1.79; 1.70 | 1.64; 1.66; **1.95** | Missed |
+
+- **Short streams buy time with bytes.** With trees, 5 MB take 295 ms instead of 323, and 12 MB 370 instead of 385. [A ratio of 1.5](slow-downlinks.md#small-blocks) at 5 MB costs over a third of the time.
+- **`tcp`** takes 1.64 times its limit, so the target would need 1.37 times the limit, which the same network reaches only without the flows. Every hop has a standing queue, and every answer waits in one.
+- **`block-shapes`** exceeds 1.8 in 5 of 72 blocks, all of 32 MB in 8 or 100 transactions. Three have 8 transactions and 5% misses, so a node needs either nothing or at least 4 MB. They were not traced.
+
 ## What stands in the way
 
 - **The field** cannot gain more than the 7% of a notice from better parents. A slow producer has to send the smallest need of any node before a holder exists, whereas
