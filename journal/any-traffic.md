@@ -182,7 +182,7 @@ manifest extension, a path weight of 4, three quarters of the offer budget, and 
 
 The last twentieth of the field's nodes need 7 to 9% of the body. Those with 50 Mbit/s have a full line from about 400 ms on, and finish after 850 to 1,050 ms. The slowest blocks that were traced had
 a producer with a low rate or a late header. On 120 nodes, 6 of 43 nodes beside a TCP flow took it for constant traffic within six blocks, and then paced at as little as half of their estimate.
-Disabling that estimate gained 2 ± 3 ms in the field and 13 ± 10 in `tcp`, so it was left alone.
+Disabling that estimate gained 2 ± 3 ms in the field and 13 ± 10 in `tcp`, so it was left alone. One producer, in a run with blocks 2 s apart, sent at 25 Mbit/s instead of 60, and its block took 1,413 ms instead of 1,030.
 
 ## Links, shapes and bytes against version 0.5.0
 

@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <map>
@@ -258,6 +259,20 @@ TEST(CongestionControl, KeepsItsShareIfTcpReplacesAConstantFlow) {
   const TransferResult result = measure_steady_transfer(network, network.get_all_links(), 20s);
   EXPECT_GT(result.delivered_mbps, 18);
   EXPECT_GT(result.competitor_mbps, 15);
+}
+
+/// Expected to fail: see docs/known-issues.md.
+TEST(CongestionControl, StartsEveryBlockBesideCubicAtTheCapacity) {
+  StarNetwork network({.uplink_mbps = 90, .queue_capacity = 60ms, .tcp_flow_count = 1});
+  network.advance_time(20s);
+  double min_start_mbps = HUGE_VAL;
+  for (int index = 0; index < 6; ++index) {
+    network.advance_time(10s);
+    network.get_sender().transport->start_block();
+    min_start_mbps = std::min(min_start_mbps, network.get_estimated_mbps());
+    network.send_burst(network.get_all_links(), 400ms);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(min_start_mbps, 85), "min_start_mbps");
 }
 
 TEST(CongestionControl, SharesTheUplinkWithAnAimdFlow) {
