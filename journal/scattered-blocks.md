@@ -82,3 +82,18 @@ minute, with 1,534 and 1,162 ms:
 
 Aligned segments with padding in the file, and no sequence numbers while the log is inactive, would save an estimated 50 ms. That does not close the gap, so neither was built. The version's gain is
 that this work overlaps the transfer: the block is held after 1,747 ms instead of 2,123.
+
+The release's runs, with the seed 380501, gave 986 against 920 ms on idle cores, and 775 against 679 on busy ones. The busy receiver needed 373 MB (362 to 379).
+
+## The largest block
+
+Two processes with two cores each and 400 Mbit/s relayed 4,194,304 transactions of 256 B, of which the receiver's pool lacked 5%. Every copy had the right bytes.
+
+| The producer's pool | Runs | Held, s | The receiver's memory beyond its pool, MB | False matches |
+| --- | --- | --- | --- | --- |
+| Equals the receiver's | 5 | 2.04 to 2.15 | 501 to 517 | 6,000 |
+| Empty | 6 | 2.8 to 3.7 | 539 to 571 | 22,000 in one run |
+| Empty, and one segment's misses were fetched | 5 | 4.3 to 5.0 | 2,022 to 2,035 | |
+
+A segment's short IDs are sized for the producer's pool, but at least for 600,000 entries, so they were too short for a pool of four million equal lengths. Why that segment then failed was not
+traced. Assuming a pool of twice the whole list would probably avoid it, and would lengthen the manifests of every producer with a smaller pool.
