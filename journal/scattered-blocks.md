@@ -87,7 +87,7 @@ The release's runs, with the seed 380501, gave 986 against 920 ms on idle cores,
 
 ## The largest block
 
-Two processes with two cores each and 400 Mbit/s relayed 4,194,304 transactions of 256 B, of which the receiver's pool lacked 5%. Every copy had the right bytes.
+Two processes with two cores each and 400 Mbit/s relayed 4,194,304 transactions of 256 B, of which the receiver's pool lacked 5%. The four copies that were read back, two of them after a fetch, had the right bytes.
 
 | The producer's pool | Runs | Held, s | The receiver's memory beyond its pool, MB | False matches |
 | --- | --- | --- | --- | --- |
