@@ -149,6 +149,7 @@ The join time of 1,000 peer managers, as p95 on two seeds, went from 9.5 and 12 
 
 With 256 MB, one seed on later code took 3,647, 3,173 and 3,095 ms. The last two producers also published on the configured graph, in 2,894 and 2,837 ms, so discovery costs 9 to 10% and the
 limit rises by 10 to 11% too. The first was behind a symmetric NAT with five peers, and every node was half a second later. The ratio of two runs therefore depends mostly on their producers.
+A fresh seed on the released code took 3,055, 3,095 and 3,428 ms against 2,742, 2,739 and 2,670, with other producers: 1.13 times in the median. The slowest producer had 8 peers, the others 9 and 12; it was not traced.
 
 ## Linux NATs without a firewall
 
