@@ -108,6 +108,6 @@ reported nothing. So the memory is probably not leaked; why the check misses its
 
 No target covers what the bridge reads from its own node or relay besides those: the 24-byte message header, RPC responses and the handle list of a block.
 
-The preset now has every check of UBSan but that of function types, which clang 14 cannot assemble. 27 targets ran for 25 s each, and the two signed ones for 90 s more: 10 million inputs, and no finding.
+The preset now has every check of UBSan but that of function types, which clang 14 cannot assemble. 27 targets ran for 25 s each, and the two signed ones for 90 s more: 10 million inputs, and no finding. Nor had 14 of them in a further 100 or 270 s each.
 
 Wrong guess: `signed_objects` passed its first run without reaching a segment. Only `-print_coverage=1` on its seed showed that.

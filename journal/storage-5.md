@@ -123,3 +123,13 @@ one unused field.
 - Damage to the log's last frame looks like a torn write if the index is lost too. That commit is then lost.
 - A compaction reads the index, so it would copy a changed bit that SQLite's check cannot see. Only headers are verified when they are read.
 - A restore of the whole directory has the backup's decisions. No file could know the later ones.
+
+## Checks of the release
+
+| Check | Result |
+| --- | --- |
+| A forced shutdown of a loop ext4 during `check_power_loss.py migrate`, 6 rounds on directories of 0.5.0 | 46 of 169 started nodes were interrupted between the snapshot and the last step. Each step was hit, and every block, event ID and decision survived |
+| The same during `load`, 10 rounds, 4 of them with the pool log | Nothing confirmed was lost. At least 8 rounds left a file without a record |
+| 24 nodes with round trips up to 240 ms restart at once, on one core, until all are ready | 10.1, 11.3 and 10.5 s; 0.5.0 took 81 s |
+
+A loop device's shutdown discards the page cache, but reorders and tears no write; `MigrationFaults` covers that on the simulated disk.
