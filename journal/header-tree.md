@@ -86,3 +86,6 @@ connection, also for those that nobody holds. A wiped region would need a second
     block that the full peer lists, it receives exactly what a liar sends, and counts up as in a partition.
 - **An old block's header stayed in memory** in one of the random seeds (8803010). A producer that streams a block again adds its header without a lookup, so it counted as an unsaved ancestor
   for as long as a child was cached. Only an unsaved child now retains its parent.
+- **A node two hops from the holder answered 404,** once, on a busy host. The likely cause, which a simulated test reproduces: an entry of the header log waited for its request, the header was announced meanwhile,
+  and the entry was resolved just after the tree's update. The relay between them counted as settled, reported depth 64, and saved and listed that header only 1 s later. A source that is newer than the
+  update now keeps the tree unsettled.

@@ -161,7 +161,8 @@ void PeerSet::update_readiness(TimePoint now) {
   const bool is_starting = readiness.is_starting() || !readiness.has_all_headers();
   const bool is_commit_awaited = has_disk_failure ? is_tree_full : chain_.tree.requires_commit();
   SyncProgress progress{.are_peers_connected = !is_starting || links.are_peers_connected(now),
-                        .is_tree_settled = !chain_.tree.requires_lookup() && !is_commit_awaited,
+                        .is_tree_settled = !chain_.tree.requires_lookup() &&
+                                           !chain_.tree.has_new_source() && !is_commit_awaited,
                         .header_count = chain_.index.get_totals().header_log_end.entry_count,
                         .oldest_save_time = find_oldest_save_time(chain_.tracker),
                         .has_disk_failure = has_disk_failure,

@@ -51,6 +51,7 @@ bool HeaderTree::add_source(const BlockId& block_id, LinkId link_id, TimePoint s
   Node* node = find_mutable_node(block_id);
   if (node == nullptr) return false;
   node->sources.set(link_id);
+  has_new_source_ |= node->stage != NodeStage::kSaved;
   node->save_time = std::min(node->save_time, save_time);
   if (node->stage != NodeStage::kSaved) ++usages_[get_link_index(link_id)].queued_count;
   return true;
@@ -87,7 +88,7 @@ void HeaderTree::update_headers(TimePoint now, TimePoint save_time, StoreClient&
   }
   const auto get_height = [](const Node* node) { return node->header.header.height; };
   std::ranges::stable_sort(due_nodes, std::less(), get_height);
-  requires_commit_ = false;
+  has_new_source_ = requires_commit_ = false;
   for (Node* node : due_nodes) {
     const PublicKey& key = node->header.header.producer_key;
     if (growth_limiter_.has_header_quota(key)) mark_due(now, node, key);

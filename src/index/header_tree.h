@@ -103,6 +103,8 @@ class HeaderTree {
   const std::map<BlockId, Node>& get_nodes() const { return nodes_; }
   /// The tail of the header log.
   const HeldLog& get_log() const { return log_; }
+  /// Returns true if an unsaved header has been listed since the latest update_headers.
+  bool has_new_source() const { return has_new_source_; }
   // These are as of the latest update_headers.
   PeerUsage get_usage(LinkId link_id) const;
   /// Returns true if a listed header is due, so that it must not wait for the commit of a block.
@@ -135,6 +137,7 @@ class HeaderTree {
   HeldLog log_;
   std::uint64_t generation_ = 0;
   bool is_lookup_running_ = false;
+  bool has_new_source_ = false;
   bool requires_commit_ = false;
   bool requires_lookup_ = false;
 };

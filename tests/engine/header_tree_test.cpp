@@ -96,6 +96,27 @@ TEST_F(HeaderTreeTest, StreamedBlockThatAPeerHoldsFirstNeedsOneCommit) {
   EXPECT_EQ(node.store.commit_count, 5u);
 }
 
+TEST_F(HeaderTreeTest, HeaderThatIsAnnouncedBeforeItsRequestIsSavedBeforeTheNodeHasAllHeaders) {
+  const BlockPtr block = make_chain(1)[0];
+  TestNode& peer = start_header_peer({*make_chain(1, {.key_index = 1})[0]});
+  std::optional<LinkId> peer_link_id;
+  // The unanswered request for the first entry keeps that for the second one queued.
+  peer.script = [&, script = peer.script](LinkId link_id, const SyncMessage& message) {
+    if (!std::holds_alternative<GetTreeHeadersMessage>(message)) return script(link_id, message);
+    peer_link_id = link_id;
+    peer.send_sync_message(
+        link_id,
+        HeaderLogEntriesMessage{{1, {2}, true, {get_block_reference(*block)}, kMaxHeaderDepth}});
+  };
+  TestNode& new_node = start_new_node({&peer});
+  advance_time(500ms);
+  announce_header(new_node, *block);
+  advance_time(50ms);
+  peer.send_sync_message(peer_link_id.value(), TreeHeadersMessage());
+  ASSERT_TRUE(run_until([&] { return get_status(new_node).has_all_headers; }, 500ms));
+  EXPECT_TRUE(new_node.store.find_header(block->block_id));
+}
+
 TEST_F(HeaderTreeTest, AbandonedAnnouncementsLeaveNoHeader) {
   const auto chain = make_chain(3);
   for (const BlockPtr& block : chain) announce_header(node, *block);
