@@ -63,6 +63,7 @@ def search_conditions(arguments: argparse.Namespace) -> int:
         block | {"limit_ratio": block["t95_ms"] / block["limit_ms"], "run": run}
         for run in runs
         for block in run.list_blocks()
+        if block["eligible_count"] > 0
     ]
     slow_count = sum(block["t95_ms"] > PROMISED_T95_MS for block in blocks)
     median_ms = statistics.median([block["t95_ms"] for block in blocks] or [math.nan])
