@@ -17,6 +17,8 @@ from .publishing import create_block, get_signed_query, publish_block
 # Each small block counts as 64 KiB against the burst limit.
 BURST_LIMIT_BLOCK_COUNT = 20
 BURST_BLOCK_COUNT = 34
+# Beside a lost block, nodes that start together are ready only 70 s after their last progress.
+CATCH_UP_TIMEOUT_S = 80
 
 
 def run_final_phases(cluster: Cluster, spare_node: Node) -> None:
@@ -64,6 +66,13 @@ def is_idle(node: Node) -> bool:
     return bool(status.get("ready")) and not status["missing_block_count"]
 
 
+def wait_for_catch_up(nodes: list[Node]) -> None:
+    def is_catching_up(node: Node) -> bool:
+        return str(node.get_status().get("not_ready_reason")).startswith("catching up")
+
+    poll_until(lambda: not any(map(is_catching_up, nodes)), CATCH_UP_TIMEOUT_S, interval_s=0.3)
+
+
 def record_snapshots(cluster: Cluster, phase: str) -> None:
     damages = {
         (entry["node"], entry["block_id"]) for entry in cluster.entries if entry["kind"] == "damage"
@@ -76,6 +85,7 @@ def record_snapshots(cluster: Cluster, phase: str) -> None:
         is_converged = poll_until(lambda: has_converged(cluster), timeout_s=90, interval_s=3)
         print(f"phase={phase} is_converged={is_converged} wait_s={time.monotonic() - start:.1f}")
         time.sleep(2)
+        wait_for_catch_up(cluster.nodes)
         poll_until(lambda: all(map(is_idle, cluster.nodes)), timeout_s=20, interval_s=1)
     with ThreadPoolExecutor(len(cluster.nodes)) as executor:
         list(executor.map(lambda node: record_snapshot(cluster, node, phase), cluster.nodes))
@@ -134,7 +144,7 @@ def exceed_disk_rate(cluster: Cluster, node: Node) -> None:
     node.options += ["--max-producer-bytes-per-s", "2000"]
     node.options += ["--max-producer-burst-bytes", str(BURST_LIMIT_BLOCK_COUNT << 16)]
     cluster.restart_node(node, "disk rate")
-    poll_until(lambda: node.get_status().get("ready"), timeout_s=30, interval_s=0.3)
+    wait_for_catch_up([node])  # Only a ready peer's height ends the exemption from the limit.
     time.sleep(2)
     block_id, burst_ids = archive.get_status()["tip_id"], set()
     for _ in range(BURST_BLOCK_COUNT):
