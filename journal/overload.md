@@ -228,3 +228,33 @@ are still fetched at once, so a catch-up does not pay that time for each block.
 A node that is killed during a 256 MB block loads its pool from the log while it already fetches. It matches that partial pool, and fetches 24 to 52% of the block instead of 5%.
 [Waiting for the restoration](../experiments/restoration_wait) fetched only the 5%. With one core beside two busy threads, however, it held the block 5.1 and 8.0 s after the
 restart, against 5.4 and 5.3 s: the restoration alone took 2.4 and 3.3 s, and the match and the verification 2 to 4 s. Processor time is the limit there, so the change was not kept.
+
+### The table for 0.6.0
+
+Seeds 8501 to 8503, at scale 1. Process runs are the testnet's, with four nodes on six cores and their data on a tmpfs; most of them warned of a busy host. The catch-up and the
+long run used the script of [Method](#method). A recovery ends when the node has the missed blocks, and no later one is over 3 s late.
+
+| Case | Result | Target |
+| --- | --- | --- |
+| Processes, `burst-under-load.toml`: worst block; time with blocks over 1.5 s | 5.7, 5.7, 5.6 s; 11.4, 11.6, 11.5 s | 7.5 s; 18 s |
+| Simulated `burst.toml`, worst block; with 100 blocks on 48 nodes | 3.3, 3.4, 3.4 s; 18.1, 16.9, 16.9 s | 3.9 s; 24 s |
+| Processes, `fault-at-peak.toml`: kill; pause | 4.5, 4.1, 4.5 s; 1.3, 1.7, 1.2 s | 5 s |
+| The same: wipe, without a checkpoint | **22.3**, 16.1, 19.5 s | 20 s |
+| Simulated `sustained.toml`: worst block at 160 MB/s; the rate at twice that load | 1.3, 1.1, 1.1 s; 166, 192, 188 MB/s | 144 MB/s |
+| Nine processes, 40 blocks behind: received bytes; the old blocks' lists, over the line | 96, 96, 96%; 89.3, 90.5, 90.7% | 90% |
+| The same: the peers' median t95, over that before | **1.16, 1.17, 1.14** | 1.1 |
+| Four processes at 50 Mbit/s, twice the load for 299 s, one run | 76.6 MB/s; 1.2 GB per node; the backlog ended 302 s later | Twice 300 s |
+| Simulated 256 MB on 12 nodes, over `limit_ms`: burst of 5 | 1.32, **1.66**, 1.33 | 1.5 |
+| The same: kill, which took 2.5 to 2.7 s; wipe, until the missed blocks are held | **1.99, 2.05, 1.56**; **1.67, 1.63**, 1.32 | 1.5 |
+| Processes, `large-fault-at-peak.toml`, two seeds: kill; pause; wipe | **14.9, 4.1 s; 18.0, 3.8 s; 72, 37 s** | 1.5 times 2.1 s; 1.5 times 19 to 20 s for a wipe |
+
+What stands in the way:
+
+- **Spare uplink.** `limit_ms` assumes idle links. The wiped node of seed 8501 needs 279 MB from peers with 31 MB/s in all, of which the chain's streams take 22 or more. On 12 nodes, its
+  peers relay a block for 60% of the time, and a larger share for the fetch would come out of their t95.
+- **The peers' t95.** A peer gives a fetch up to a fifth of its uplink during a block. A sixteenth gave no consistent gain in the simulator. On four nodes at peak load, the others' median
+  t95 during a recovery was 1.2 to 5.6 times the earlier one, and their worst block 2.9 s, including publish calls that were up to 1.8 s late.
+- **256 MB on four processes.** In seed 8501 the two relays have 53 and 65 Mbit/s, so the network is near its capacity without a fault. Four of the six runs had an emulator that was over 40 ms late. After the wipes, the nodes
+  received 2.2 and 3.6 times the required bytes, and some later blocks arrived last. The default pool holds only three such blocks, so it has probably evicted their transactions; that was not traced.
+- **Promise 5 beyond capacity.** The long run violated none of promises 1 to 4 in 5,984 reads. A call waited for at most 0.6 s, but the calls fell 299 s behind their schedule, and 26 of 1,496 blocks took
+  3.0 to 3.1 s from their call.
