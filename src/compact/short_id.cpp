@@ -40,6 +40,12 @@ double get_assumed_pool_count(const BlockBody& body, std::size_t pool_transactio
       {kMinAssumedPoolCount, 2.0 * body.get_transaction_count(), 1.0 * pool_transaction_count});
 }
 
+/// Estimates the transaction count of the whole list if block is a segment.
+double estimate_list_transaction_count(const Block& block) {
+  return block.body.get_transaction_count() /
+         (is_segment(block.header) ? read_segment_extent(block.header).list_share : 1);
+}
+
 unsigned round_up_width(double value_count, unsigned min_bit_count) {
   return static_cast<unsigned>(
       std::clamp<double>(std::ceil(std::log2(value_count)), min_bit_count, kMaxShortIdBits));
@@ -64,10 +70,8 @@ unsigned count_sorted_bits(std::span<const Hash> ids) {
 void add_sorted_bits(ShortIdFormat& format, const Block& block, double pool_count) {
   const unsigned sorted_bit_count = count_sorted_bits(block.body.transaction_ids);
   if (sorted_bit_count == 0) return;
-  const double list_count =
-      block.body.get_transaction_count() /
-      (is_segment(block.header) ? read_segment_extent(block.header).list_share : 1);
-  const double ground_ratio = std::max(1.0, pool_count / list_count - 1);
+  const double ground_ratio =
+      std::max(1.0, pool_count / estimate_list_transaction_count(block) - 1);
   const unsigned bit_count = std::max(
       format.bit_count, sorted_bit_count + round_up_width(ground_ratio / kMaxGroundShare, 1));
   // The sorted bits cost about one.
@@ -108,11 +112,16 @@ unsigned choose_short_id_bits(const BlockBody& body, std::size_t pool_transactio
 ShortIdFormat choose_short_id_format(const Block& block, const ReceiverProfile& receivers) {
   const BlockBody& body = block.body;
   const std::size_t count = body.get_transaction_count(), list_bytes = body.get_list().size();
+  // A receiver's pool has the list's transactions even if the producer's pool does not.
+  const std::size_t min_pool_count = std::max<double>(
+      receivers.pool_transaction_count,
+      (1 - kAssumedMissRate) *
+          std::min<double>(estimate_list_transaction_count(block), kMaxTransactionCount));
   if (count < kMinCheckedTransactionCount || list_bytes < kMinCheckedEntryBytes * count ||
       list_bytes > kMaxCheckedEntryBytes * count) {
-    return {block.block_id, choose_short_id_bits(body, receivers.pool_transaction_count)};
+    return {block.block_id, choose_short_id_bits(body, min_pool_count)};
   }
-  const double pool_count = get_assumed_pool_count(body, receivers.pool_transaction_count);
+  const double pool_count = get_assumed_pool_count(body, min_pool_count);
   const double equal_length_count = pool_count * get_equal_length_probability(body);
   // A false match passes its check value with a probability of 2^-kCheckValueBits.
   const double max_share =

@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "block/body_builder.h"
@@ -64,6 +65,28 @@ TEST(FalseMatch, IsLocatedInABlockOfSeveralSegmentsWithoutChangingThePartialList
   ASSERT_TRUE(harness.has_source_block() && harness.result.partial_list);
   EXPECT_TRUE(std::ranges::equal(
       harness.result.partial_list->list.bytes.subspan(kLengthPrefixBytes, decoy.size()), decoy));
+}
+
+/// Expected to fail: see docs/known-issues.md.
+TEST(FalseMatch, IsLocatedAmongManyTransactionsOfEqualLength) {
+  const auto completes_without_fetch = [](std::size_t transaction_count) {
+    TestRandom random(1);
+    // Every ninth transaction occupies the same columns.
+    auto transactions = make_random_transactions(random, transaction_count, 124, 124);
+    const BlockPtr block = make_test_block(transactions);
+    Bytes& decoy = transactions[0];
+    decoy = make_random_bytes(random, decoy.size());
+    AssemblyHarness harness(block, make_partial_pool(random, *block, 0.05, {&decoy, 1}));
+    harness.send_manifest(forge_manifest(*block, transactions));
+    harness.satisfy_demand();
+    const bool is_complete = harness.has_source_block();
+    if (!is_complete) harness.fetch_remainder();
+    EXPECT_TRUE(harness.has_source_block());
+    return is_complete;
+  };
+  EXPECT_TRUE(completes_without_fetch(2'000));
+  const bool is_located = completes_without_fetch(8'000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_located), "is_located");
 }
 
 TEST(FalseMatch, OnlyTheColumnsOfTheCandidatesAreDecodedAgain) {

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "block/body_builder.h"
 #include "compact/block_encoder.h"
 #include "tests/compact/harness/assembly_harness.h"
 
@@ -106,6 +107,34 @@ TEST(FalseMatch, ManyAreRepairedInABlockOfSeveralSegments) {
 TEST_F(CheckedManifest, AProducerWithALargePoolUsesWiderShortIds) {
   const BlockEncoder producer(block, ReceiverProfile{.pool_transaction_count = 4'000'000});
   EXPECT_GT(producer.get_format().bit_count, encoder.get_format().bit_count);
+}
+
+TEST(SegmentShortIds, AreSizedForTheWholeListIfTheProducersPoolIsSmaller) {
+  TestRandom random(1);
+  // Transactions of 20 B have unchecked short IDs.
+  for (const std::size_t transaction_bytes : {20, 256}) {
+    SCOPED_TRACE(transaction_bytes);
+    const BlockPtr block = make_test_block(
+        make_random_transactions(random, 4'096, transaction_bytes, transaction_bytes));
+    const auto get_segment_width = [&](std::size_t segment_count, std::size_t pool_count) {
+      Block segment{*block, build_block_body(block->body.get_list())};
+      segment.header.chain_id = kSegmentChainId;
+      segment.header.extra.resize(sizeof(Signature));
+      WireWriter writer(segment.header.extra);
+      writer.write_varint(0);  // first_index
+      writer.write_varint(segment_count * block->header.get_list_bytes());
+      writer.write_varint(0);  // list_offset
+      return choose_short_id_format(segment, {pool_count}).bit_count;
+    };
+    const auto get_block_width = [&](std::size_t pool_count) {
+      return choose_short_id_format(*block, {pool_count}).bit_count;
+    };
+    ASSERT_GT(get_block_width(4'000'000), get_block_width(0));
+    EXPECT_EQ(get_segment_width(1'024, 0), get_block_width(4'000'000));
+    for (const std::size_t pool_count : {4'000'000, 16'000'000})
+      EXPECT_EQ(get_segment_width(1'024, pool_count), get_block_width(pool_count));
+    EXPECT_EQ(get_segment_width(128, 0), get_block_width(0));
+  }
 }
 
 TEST_F(CheckedManifest, WrongCheckValuesCostOnlyTheMatches) {
