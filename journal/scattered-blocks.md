@@ -95,5 +95,16 @@ Two processes with two cores each and 400 Mbit/s relayed 4,194,304 transactions 
 | Empty | 6 | 2.8 to 3.7 | 539 to 571 | 22,000 in one run |
 | Empty, and one segment's misses were fetched | 5 | 4.3 to 5.0 | 2,022 to 2,035 | |
 
-A segment's short IDs are sized for the producer's pool, but at least for 600,000 entries, so they were too short for a pool of four million equal lengths. Why that segment then failed was not
-traced. Assuming a pool of twice the whole list would probably avoid it, and would lengthen the manifests of every producer with a smaller pool.
+Those runs sized a segment's short IDs for the producer's pool, but at least for 600,000 entries: 25 bits, where four million equal lengths need 27. One false match in 65,536 passes its
+check value. The receiver then searches for it by its columns, but equal lengths repeat those. Both traced failures had about 360 candidates in the segment, and the search gives up above 256.
+
+The producer now assumes a pool of at least 95% of the whole list, which is what the assumed receiver has. That changes nothing if its own pool is that large, or if the list has fewer than
+631,579 transactions. For equal lengths, the first added bit comes at 1.06 million transactions (271 MB of 256 B each). Twice the list would have lengthened the manifests of normal producers too.
+
+| Empty producer's pool, alternating, seeds 380601 to 380612 | Fetches | Held, s | The receiver's memory beyond its pool, MB | False matches without a fetch |
+| --- | --- | --- | --- | --- |
+| 25 bits | 2 of 12 | 2.60 to 4.28 | 541 to 2,036 | 21,900 to 22,437 |
+| 27 bits | 0 of 12 | 2.05 to 3.01 | 510 to 541 | 5,906 to 6,189 |
+
+The failure remains possible with any pool. 6,000 false matches give it a probability of 9% for each receiver, instead of 29%; the same calculation gives 2% for 256 MB. Neither rate was measured.
+Diverse lengths leave few candidates. A higher candidate limit was not tried.
