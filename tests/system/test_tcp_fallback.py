@@ -5,6 +5,7 @@ import os
 import select
 import socket
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -139,3 +140,19 @@ def test_invalid_input_ends_its_connection_before_the_timeout(node, data):
         connection.sendall(data)
         assert is_closed(connection, TIMEOUT_S)
         assert not is_closed(idle_connection)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=ConnectionRefusedError, reason="the UDP port is chosen without TCP"
+)
+def test_listen_port_0_selects_a_port_that_is_free_for_tcp(start_node):
+    """Half of the temporary ports are in use for TCP, which 24 nodes do not avoid by chance."""
+    Path("/proc/sys/net/ipv4/ip_local_port_range").write_text("40000 40399")
+    with contextlib.ExitStack() as sockets:
+        for port in range(40_000, 40_200):
+            sockets.enter_context(socket.socket()).bind((LISTEN_HOST, port))
+        for _ in range(24):
+            node = start_node()
+            node.wait_for_log("node started")
+            connect_to_node(node).close()
+            node.stop()
