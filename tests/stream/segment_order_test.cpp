@@ -60,12 +60,19 @@ TEST_F(SegmentOrder, OffersEveryStripeBeforeTheFurtherCopiesOfAny) {
   state.path_latencies.fill(10ms);
   for (StreamLink& link : state.links) link.rtt = 20ms + link.link_id * 1ms;
   state.path_latencies[0] = 2ms;
-  // The initial window has room for fewer offers than there are stripes.
-  table.update_order(now + kInitialOfferDuration);
   const auto count_offers = [&](std::uint32_t stripe) {
     return std::ranges::count_if(
         state.links, [&](const StreamLink& link) { return has_stripe(link.offered, stripe); });
   };
+  // The initial window has room for fewer offers than there are stripes.
+  table.update_order(now);
+  int initial_stripe_count = 0;
+  for (std::uint32_t stripe = 0; stripe < kMaxStripeCount; ++stripe) {
+    EXPECT_LE(count_offers(stripe), 2) << stripe;
+    initial_stripe_count += count_offers(stripe) > 0;
+  }
+  EXPECT_GT(initial_stripe_count, 8);
+  table.update_order(now + kInitialOfferDuration);
   EXPECT_LE(count_offers(0), 2);
   for (std::uint32_t stripe = 0; stripe < kMaxStripeCount; ++stripe)
     EXPECT_GE(count_offers(stripe), 1) << stripe;
