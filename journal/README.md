@@ -33,7 +33,7 @@ Each page records one decision: the problem, the options with their numbers, and
 
 ## Checks of releases
 
-[release-0.6](release-0.6.md) has the checks of the current one. These are of earlier versions:
+[release-0.6](release-0.6.md) and [promise-check-0.6](promise-check-0.6.md) have the checks of the current one. These are of earlier versions:
 
 [baseline-version](baseline-version.md), [measurements-0.2](measurements-0.2.md), [design-review](design-review.md), [documentation-check](documentation-check.md), [promise-check-0.3](promise-check-0.3.md), [final-promise-check](final-promise-check.md), [cost-of-the-fixes](cost-of-the-fixes.md)
 

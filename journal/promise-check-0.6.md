@@ -58,7 +58,7 @@ No run had wrong contents, a lost block, a wrong order, a reused event ID, a rev
 | From 81dad78 until before 2453f4ed, one host | 22 | 92,058 | 74,500 | 543 | 3 |
 | e8ed76da, four machines | 28 | 153,044 | 118,973 | 763 | 5 |
 | 2453f4ed, one host and four machines | 35 | 176,765 | 134,166 | 941 | 2 |
-FINAL_ROW
+| d5b1fe40, one host | 7 | 34,714 | 24,032 | 170 | 0 |
 
 `mutate` made each of the 88 rules fail. One more rule was deleted: a stricter one contains it, and its mutation went undetected.
 
@@ -79,7 +79,7 @@ The two emulated checks saturated their cores at times. The simulator gave the s
    differs from the block's. By the code, a peer has announced the delta again, and the node has no header for it. Over 30 constructed sequences did not reproduce it, so it has no test.
    [api.md](../docs/api.md) now states it, and the rule accepts that case.
 2. **One block of an upgrade took 3.4 s.** Its producer was stopped 0.1 s after the publish call. After the restart it streamed a block every 0.35 s, beside which the fetch of the
-   interrupted one is entitled to a fifth of its uplink. That is 1 of UPGRADE_BLOCKS blocks in UPGRADE_RUNS upgrades, and a miss of the target. The simulator gives 1.2 s for such a restart. The rule stays as it is, and
+   interrupted one is entitled to a fifth of its uplink. That is 1 of 922 blocks in 13 upgrades, and a miss of the target. The simulator gives 1.2 s for such a restart. The rule stays as it is, and
    the changelog says when to stop a producer.
 3. **The restarting node itself needs up to 7.5 s** for the blocks around its upgrade, because 0.5.0 keeps no pool. The rule excludes that node, and the recorder's ledgers do not resend their pools.
 4. **A series delays the nodes that depend on its producer alone.** One producer used 95% of its 40 Mbit/s, and another published a block:
