@@ -89,3 +89,7 @@ connection, also for those that nobody holds. A wiped region would need a second
 - **A node two hops from the holder answered 404,** once, on a busy host. The likely cause, which a simulated test reproduces: an entry of the header log waited for its request, the header was announced meanwhile,
   and the entry was resolved just after the tree's update. The relay between them counted as settled, reported depth 64, and saved and listed that header only 1 s later. A source that is newer than the
   update now keeps the tree unsettled.
+- **Unconnected ancestors stay in memory** in one of 5,280 random seeds (8932621). This is open. Both holders of a header were wiped while its descendants were being announced. Other nodes requested the ancestors
+  of those announcements, and their peers answered from memory, with unconnected headers. A reply makes its sender a source, as an entry of its log does, so those headers outlast the announcement until the link closes.
+  The limit per peer bounds them. Two fixes are untried. Omitting unconnected headers from replies would miss a connected, unsaved path that its sender later abandons. Recording no source for a requested
+  ancestor needs another way to charge it to a peer's limit.

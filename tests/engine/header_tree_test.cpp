@@ -1,4 +1,5 @@
 // The exchange of headers before blocks, its quotas, and what a node knows through it.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "index/header_tree.h"
@@ -123,6 +124,24 @@ TEST_F(HeaderTreeTest, AbandonedAnnouncementsLeaveNoHeader) {
   advance_time(40s);
   EXPECT_EQ(get_header_count(), 0u);
   EXPECT_EQ(node.engine->count_resources(), EngineResources());
+}
+
+// Expected to fail: see docs/known-issues.md.
+TEST_F(HeaderTreeTest, AbandonedAnnouncementLeavesNoUnconnectedAncestor) {
+  const auto chain = make_chain(3);
+  connect_to(producer);
+  advance_time(1s);
+  // No node has chain[0]. node requests chain[1] from producer, which has it only in memory.
+  announce_header(producer, *chain[1]);
+  advance_time(100ms);
+  announce_header(node, *chain[2]);
+  advance_time(10min);
+  EXPECT_EQ(producer.engine->count_resources(), EngineResources());
+  const std::size_t retained_header_count = node.engine->count_resources().header_count;
+  EXPECT_LE(retained_header_count, 1u);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(retained_header_count, 0u), "retained_header_count");
+  stop_node(producer);
+  EXPECT_TRUE(run_until([&] { return node.engine->count_resources() == EngineResources(); }));
 }
 
 // A producer adds an old block's header in this way when it streams that block again.
