@@ -2,10 +2,11 @@
 
 import json
 import subprocess
+import sys
 
 import pytest
 
-from node_process import BIN_DIRECTORY
+from node_process import BIN_DIRECTORY, REPOSITORY
 
 SCENARIO = """
 seed = 3
@@ -77,6 +78,13 @@ def test_several_emulator_threads_carry_udp_and_tcp(tmp_path):
     for block in read_successful_report(tmp_path, "run", result)["blocks"]:
         assert None not in block["held_ms"]
         assert block["peer_counts"]["udp_blocked"]["minimum"] > 0
+
+
+def test_history_checker_accepts_a_correct_run(tmp_path):
+    read_successful_report(tmp_path, "simulate", run_testnet(tmp_path, "simulate"))
+    command = [sys.executable, REPOSITORY / "tools/check_history.py", tmp_path]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=60, check=False)
+    assert result.returncode == 0, result.stdout
 
 
 def test_isolated_nodes_count_against_t95(tmp_path):

@@ -45,17 +45,20 @@ def _compare_block(latency: BlockLatency, entry: dict[str, Any]) -> Iterator[Vio
 
 
 def check_report(history: History) -> Iterator[Violation]:
-    """Compares report.json, if the directory has one."""
+    """Compares report.json, if the directory has one.
+
+    The eligible nodes, and therefore t95, depend on the links, which a run with discovery lacks.
+    """
     with open_report(history) as report:
         if report is None:
             return
         entries = {entry["block_id"]: entry for entry in report["blocks"]}
         for latency in measure_latencies(history):
             block_id = latency.block.header.block_id
-            if block_id in entries:
-                yield from _compare_block(latency, entries[block_id])
-            else:
+            if block_id not in entries:
                 yield Violation("report-mismatch", None, block_id, "report.json omits the block")
+            elif any(history.network.peers):
+                yield from _compare_block(latency, entries[block_id])
         for block_id, entry in entries.items():
             if entry["t95_ms"] is not None and block_id not in history.blocks:
                 yield Violation("report-mismatch", None, block_id, "the history omits the block")
