@@ -62,8 +62,8 @@ def start_cluster(cluster: Cluster) -> None:
         for name in TCP_NODE_NAMES:
             cluster.router.set_rules(f"{name} TCP", list_drop_rules(name, "meta l4proto udp"))
     for node in nodes:
-        if settings.has_discovery and node is not nodes[0]:
-            node.options += ["--seed", nodes[0].address]
+        if settings.has_discovery:  # A node without a known peer would be ready at once.
+            node.options += ["--seed", nodes[1 if node is nodes[0] else 0].address]
         node.options += ["--max-pool-bytes", str(settings.pool_bytes)]
         if not cluster.start_node(node, "first start"):
             raise CheckError(f"{node.name} did not start: {node.read_log_tail(8)}")
