@@ -59,6 +59,7 @@ No run had wrong contents, a lost block, a wrong order, a reused event ID, a rev
 | e8ed76da, four machines | 28 | 153,044 | 118,973 | 763 | 5 |
 | 2453f4ed, one host and four machines | 35 | 176,765 | 134,166 | 941 | 2 |
 | d5b1fe40, one host | 7 | 34,714 | 24,032 | 170 | 0 |
+| **d3cce650, the final code,** one host and four machines | 35 | 178,348 | 131,172 | 915 | 1 |
 
 `mutate` made each of the 88 rules fail. One more rule was deleted: a stricter one contains it, and its mutation went undetected.
 
@@ -79,7 +80,7 @@ The two emulated checks saturated their cores at times. The simulator gave the s
    differs from the block's. By the code, a peer has announced the delta again, and the node has no header for it. Over 30 constructed sequences did not reproduce it, so it has no test.
    [api.md](../docs/api.md) now states it, and the rule accepts that case.
 2. **One block of an upgrade took 3.4 s.** Its producer was stopped 0.1 s after the publish call. After the restart it streamed a block every 0.35 s, beside which the fetch of the
-   interrupted one is entitled to a fifth of its uplink. That is 1 of 922 blocks in 13 upgrades, and a miss of the target. The simulator gives 1.2 s for such a restart. The rule stays as it is, and
+   interrupted one is entitled to a fifth of its uplink. That is 1 of 1,271 blocks in 18 upgrades, and a miss of the target. The simulator gives 1.2 s for such a restart. The rule stays as it is, and
    the changelog says when to stop a producer.
 3. **The restarting node itself needs up to 7.5 s** for the blocks around its upgrade, because 0.5.0 keeps no pool. The rule excludes that node, and the recorder's ledgers do not resend their pools.
 4. **A series delays the nodes that depend on its producer alone.** One producer used 95% of its 40 Mbit/s, and another published a block:
@@ -92,12 +93,13 @@ The two emulated checks saturated their cores at times. The simulator gave the s
    That uplink would need twice its rate for both, and the roots' exemption from the fair shares decides who waits. At 78% both commits take 3 to 5 s. It was not changed, and [the protocol](../docs/protocol-stream.md) states it.
 5. **The documentation of `max_producer_burst_bytes` was imprecise.** Only a ready peer's height ends the exemption after startup, so it can last as long as a whole network's catch-up.
 
-Six reports were the recorder's own errors:
+Seven reports were the recorder's own errors:
 
 - **Four stalls on 40 Mbit/s.** A wiped node needs 15 times the bytes of a current one, and fetched at 66 of its two peers' 80 Mbit/s. A block whose only holder had two
   wiped peers waited 130 s, because they fetch the lowest first. The rule, which was new, now starts when a peer has the block, and applies only to unlimited links.
 - **Two waits were shorter than the documented 70 s.** Nodes that start together, and know a header whose block nobody holds, are ready only after that time; a separate run took 70.5 s.
   For one of the two reports this cause is inferred. The recorder now waits 80 s.
+- **A wiped seed was ready without a peer.** It had no `peer` or `seed` option, and a node that knows no peer is ready at once, as documented. It now has a seed, and one further run passed.
 
 An interrupted save again leaves a file without a record. The rule for files allows those that the startup has counted, unless the node had reported their blocks.
 
