@@ -82,6 +82,8 @@ class LitecoinSite:
         self.peer_address = f"127.0.0.1:{peer_port}"
         self.ledger = ChildProcess(
             directory / "litecoind.log",
+            # Debian's wrapper creates ~/.litecoin, which fails if another one does so at once.
+            *("env", f"HOME={directory}"),
             *("litecoind", "-regtest", f"-datadir={directory}", f"-rpcport={port}", "-par=1"),
             *(f"-whitebind=noban@{self.peer_address}", "-listenonion=0"),
             *("-connect=0", "-dnsseed=0", "-disablewallet", *ledger_options),
