@@ -239,6 +239,7 @@ def test_ledger_imports_its_chain_into_a_wiped_relay_with_retention(start_node, 
 def test_ledger_spreads_a_draft_before_its_turn(node, start_node, start_ledger):
     peer = start_node(node)
     node.wait_for_status(peer_count=1)
+    peer.wait_for_status(ready=True)  # A node that is catching up ignores drafts.
     ledger = start_ledger(node, producer_index=1, producer_count=2)
     ledger.submit_transactions([b"first", b"second"])
     peer.wait_for_status(draft_count=1, tip_height=0)

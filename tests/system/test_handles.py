@@ -144,6 +144,7 @@ def test_chunked_handle_list_is_accepted(node):
 def test_draft_takes_handles_and_a_prefix(node, start_node, prefix_count):
     peer = start_node(node)
     node.wait_for_status(peer_count=1)
+    peer.wait_for_status(ready=True)  # A node that is catching up ignores drafts.
     drafted, remainder = make_transactions(2_000, 1), [b"header", b"coinbase", b"last"]
     client = relay.RelayClient(node.directory)
     pool_epoch = client.add_with_handles(enumerate(drafted + remainder, 1))["pool_epoch"]

@@ -31,7 +31,7 @@ def start_receiver(start_node, transactions):
         receiver.add_transactions(
             [data for index, data in enumerate(transactions) if index % MISS_INTERVAL]
         )
-        receiver.wait_for_status(peer_count=1)
+        receiver.wait_for_status(ready=True, peer_count=1)
         return receiver
 
     return start_process
