@@ -60,7 +60,9 @@ def assert_delay_is_no_catch_up(receiver):
         time.sleep(0.1)
         statuses.append(read_block(receiver, "ab" * 32).status)
     assert statuses.count(404) > len(statuses) / 2
-    assert receiver.get_status()["delayed_block_count"]
+    # The backlog must have outlasted the samples. Its count is 0 from an admission until the next
+    # block is delayed.
+    wait_until(lambda: receiver.get_status()["delayed_block_count"], "a delayed block", timeout_s=2)
 
 
 @pytest.mark.parametrize("configured_peer_count", [0, 1])
